@@ -260,6 +260,17 @@ type Audit struct {
 	Balanced bool
 	// Of all history up to the Time, in hex, if that was asked for.
 	Digest string
+	// The classes of a trial balance, in order of prefix, and last the accounts that have no name.
+	Groups []AuditGroup
+}
+
+// An AuditGroup is one class of accounts in a trial balance.
+type AuditGroup struct {
+	// Empty for the accounts that have no name.
+	Prefix   string
+	Accounts uint64
+	// By currency.
+	Totals map[string]*big.Int
 }
 
 // An AuditQuery says what to sum.
@@ -271,6 +282,9 @@ type AuditQuery struct {
 	EffectiveThrough Day
 	// Whether to hash all history too.
 	Digest bool
+	// Unless it is zero, each class of accounts is summed too. A class is this many of the first parts of a
+	// name, each with its slash.
+	GroupByDepth uint32
 }
 
 // Audit sums every balance. It needs the role of an auditor or an admin.
@@ -285,17 +299,26 @@ func (c *Client) QueryAudit(ctx context.Context, query AuditQuery) (Audit, error
 		Prefix:           optional(query.Prefix),
 		EffectiveThrough: optional(string(query.EffectiveThrough)),
 		Digest:           optional(query.Digest),
+		GroupByDepth:     optional(query.GroupByDepth),
 	}
 	sums := &pb.Audit{}
 	err := c.call(ctx, pb.Ledger_RunAudit_FullMethodName, request, sums, unbounded)
 	if err != nil {
 		return Audit{}, err
 	}
-	audit := Audit{fromTimestamp(sums.Timestamp), sums.Accounts, map[string]*big.Int{}, sums.Balanced, sums.GetDigest()}
-	for currency, total := range sums.Totals {
-		audit.Totals[currency], _ = new(big.Int).SetString(total, 10)
+	audit := Audit{fromTimestamp(sums.Timestamp), sums.Accounts, fromTotals(sums.Totals), sums.Balanced, sums.GetDigest(), nil}
+	for _, group := range sums.Groups {
+		audit.Groups = append(audit.Groups, AuditGroup{group.GetPrefix(), group.Accounts, fromTotals(group.Totals)})
 	}
 	return audit, nil
+}
+
+func fromTotals(decimals map[string]string) map[string]*big.Int {
+	totals := map[string]*big.Int{}
+	for currency, total := range decimals {
+		totals[currency], _ = new(big.Int).SetString(total, 10)
+	}
+	return totals
 }
 
 // toTimestamp takes a time that no timestamp can hold to the first timestamp or the last.

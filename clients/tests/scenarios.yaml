@@ -241,6 +241,10 @@
       gives: [{transfer: *tagged-hold, state: held}]
     - audit: {prefix: $prefix}
       gives: {accounts: 1, totals: {USD: 11}}
+    - audit: {prefix: $prefix, depth: 1}
+      gives: {groups: [{prefix: $prefix, accounts: 1, totals: {USD: 11}}]}
+    - audit: {depth: 129}
+      fails: {code: invalid, field: group_by_depth}
 
 - name: the books are read by business date, and a period is closed
   accounts: *bank-and-alice

@@ -22,6 +22,11 @@ export function flag(value: boolean, field: string): boolean {
   return value;
 }
 
+export function count(value: number, field: string): number {
+  if (!Number.isInteger(value) || value < 0) throw invalid(field, "must be a whole number");
+  return value;
+}
+
 export function list<T>(value: readonly T[], field: string): readonly T[] {
   if (!Array.isArray(value)) throw invalid(field, "must be an array");
   return value;

@@ -1,5 +1,5 @@
 import { v7 as uuidV7 } from "uuid";
-import { flag, iterable, list, only, optional, text, timeout } from "./checks.js";
+import { count, flag, iterable, list, only, optional, text, timeout } from "./checks.js";
 import { Connection } from "./connection.js";
 import { TallyError } from "./errors.js";
 import { ChangePage, ListChangesRequest } from "./generated/tallydb/v1/changes.js";
@@ -236,16 +236,25 @@ export class Client {
 
   /** Sums every balance. It needs the role of an auditor or an admin. */
   async audit(options?: types.AuditOptions): Promise<types.Audit> {
-    const timeoutMs = this.#timeoutOf(options, ["at", "prefix", "effectiveThrough", "digest"]);
+    const timeoutMs = this.#timeoutOf(options, [
+      "at",
+      "prefix",
+      "effectiveThrough",
+      "digest",
+      "groupByDepth",
+    ]);
     const request = encode(pb.AuditRequest, {
       at: toTimestamp(options?.at),
       prefix: optional(text, options?.prefix, "prefix"),
       effectiveThrough: dayOf(options),
       digest: optional(flag, options?.digest, "digest"),
+      groupByDepth: optional(count, options?.groupByDepth, "groupByDepth"),
     });
     const sums = pb.Audit.decode(await this.#call("Ledger/RunAudit", request, Infinity, timeoutMs));
-    const totals = new Map(Object.entries(sums.totals).map(([currency, total]) => [currency, BigInt(total)]));
-    return { ...sums, ...timestamped(sums.timestamp), totals };
+    const totalsOf = (it: pb.AuditGroup) =>
+      new Map(Object.entries(it.totals).map(([currency, total]) => [currency, BigInt(total)]));
+    const groups = sums.groups.map((group) => ({ ...group, totals: totalsOf(group) }));
+    return { ...sums, ...timestamped(sums.timestamp), totals: totalsOf(sums), groups };
   }
 
   /** Has later transfers declined if they are dated up to this day. It is for a treasurer or an admin. */

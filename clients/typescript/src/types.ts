@@ -50,6 +50,8 @@ export interface AuditOptions extends ReadOptions, DatedOptions {
   prefix?: string;
   /** Whether to hash all history too. */
   digest?: boolean;
+  /** Sums each class of accounts too. A class is this many of the first parts of a name, each with its slash. */
+  groupByDepth?: number;
 }
 
 export interface CloseOptions extends CallOptions {
@@ -269,6 +271,17 @@ export interface Audit extends Timestamped {
   balanced: boolean;
   /** Of all history up to the timestamp, in hex, if that was asked for. */
   digest?: string;
+  /** The classes of a trial balance, in order of prefix, and last the accounts that have no name. */
+  groups: AuditGroup[];
+}
+
+/** One class of accounts in a trial balance. */
+export interface AuditGroup {
+  /** Absent for the accounts that have no name. */
+  prefix?: string;
+  accounts: bigint;
+  /** By currency. */
+  totals: Map<string, bigint>;
 }
 
 /** Something that committed. docs/developers/change-feed.md says which fields each kind has. */

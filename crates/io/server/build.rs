@@ -78,7 +78,11 @@ fn describe(mut builder: Builder, message: &DescriptorProto) -> Builder {
             .field_attribute(format!("{name}.account"), "#[serde(default)]");
     }
     for field in &message.field {
-        let attributes = attributes(field, message.name() == SPARSE_MESSAGE);
+        let attributes = match (message.name(), field.name()) {
+            // It is null for the accounts that have no name.
+            ("AuditGroup", "prefix") => "#[schema(required)]".into(),
+            (message, _) => attributes(field, message == SPARSE_MESSAGE),
+        };
         builder = builder.field_attribute(format!("{name}.{}", field.name()), attributes);
     }
     builder.message_attribute(name, "#[serde(deny_unknown_fields)]")

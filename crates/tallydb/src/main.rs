@@ -9,8 +9,8 @@
 mod accounts;
 mod actions;
 mod admin;
+mod audit;
 mod backup;
-mod books;
 mod cert;
 mod demo;
 mod dev;
@@ -30,6 +30,7 @@ mod recover;
 mod remote;
 mod show;
 mod start_args;
+mod statement;
 mod time_server;
 mod tokens;
 mod torn;
@@ -94,9 +95,9 @@ enum Command {
     #[command(visible_alias = "balances")]
     Balance(Remote<accounts::Balances>),
     /// List an account's entries, newest first
-    Statement(Remote<books::Statement>),
-    /// Sum every balance at one moment
-    Audit(Remote<books::Audit>),
+    Statement(Remote<statement::Statement>),
+    /// Sum every balance at one moment, or give a trial balance by class of accounts
+    Audit(Remote<audit::Audit>),
     /// Print everything that commits, in order of timestamp, as JSON lines
     ///
     /// It goes on until it is stopped, and waits out failures. To resume, give --after the timestamp

@@ -266,6 +266,8 @@ func (a actor) look() {
 		a.read(Read{Subject: OfTag, Text: []string{a.currentTag(), circleTag(a.circle)}[a.Intn(2)], Limit: 1 + a.Intn(10), Pages: 1 + a.Intn(3)})
 	case roll < 42:
 		a.read(Read{Subject: OfPrefix, Text: prefixOf(a.anyMember()), At: at, Through: a.someDay()})
+	case roll < 43 && a.oneIn(4):
+		a.read(Read{Subject: OfClasses, At: at, Through: a.someDay()})
 	case roll < 45:
 		a.read(Read{Subject: OfPeriods})
 	case roll < 55:

@@ -142,6 +142,13 @@ func (b *books) judge(op Op) (shows, reaches int64) {
 			}
 		}
 		promise, want.Totals = check.Audits, map[string]string{"USD": fmt.Sprint(total)}
+	case OfClasses:
+		// No name has a slash, so each account is a class by itself.
+		promise, want.Groups = check.Audits, nil
+		for _, id := range Accounts() {
+			want.Groups = append(want.Groups, Group{nameOf(id), "1", map[string]string{"USD": fmt.Sprint(b.account(id).through(r.Through))}})
+		}
+		sort.Slice(want.Groups, func(i, j int) bool { return want.Groups[i].Prefix < want.Groups[j].Prefix })
 	case OfTag:
 		return b.judgeTag(op)
 	case OfStatement:

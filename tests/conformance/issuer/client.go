@@ -150,6 +150,9 @@ func (r Read) call(cursor string) load.Call {
 	case OfPrefix:
 		fields["prefix"] = r.Text
 		return load.Post("/v1/audits", fields, "RunAudit", "", fields)
+	case OfClasses:
+		fields["prefix"], fields["group_by_depth"] = "issuer:", 1
+		return load.Post("/v1/audits", fields, "RunAudit", "", fields)
 	case OfTag:
 		fields["tag"] = r.Text
 		return load.Get("/v1/transfers", "ListTaggedTransfers", "list_tagged_transfers", fields)

@@ -6,6 +6,7 @@
 package issuer
 
 import (
+	"encoding/json"
 	"time"
 
 	"tallydb/conformance/api"
@@ -105,6 +106,7 @@ const (
 	OfHold      Subject = "hold"
 	OfPeriods   Subject = "periods"
 	OfPrefix    Subject = "audit by prefix"
+	OfClasses   Subject = "trial balance"
 	OfTag       Subject = "tag"       // the first few pages
 	OfStatement Subject = "statement" // this and the rest are read whole, once nothing changes
 	OfFeed      Subject = "feed"
@@ -134,6 +136,13 @@ type Item struct {
 	Force       bool      `json:"force,omitempty"`
 }
 
+// A Group is one class of a trial balance.
+type Group struct {
+	Prefix   string            `json:"prefix"`
+	Accounts json.Number       `json:"accounts"`
+	Totals   map[string]string `json:"totals"`
+}
+
 // A View is the answer to any read.
 type View struct {
 	Timestamp     int64             `json:"timestamp,string,omitempty"`
@@ -146,6 +155,7 @@ type View struct {
 	Legs          []api.Leg         `json:"legs,omitempty"`
 	ClosedThrough Day               `json:"closed_through,omitempty"`
 	Totals        map[string]string `json:"totals,omitempty"`
+	Groups        []Group           `json:"groups,omitempty"`
 	Items         []Item            `json:",omitempty"`
 	HasMore       bool              `json:",omitempty"`
 }

@@ -20,6 +20,7 @@ from ._errors import (
 from ._types import (
     Account,
     Audit,
+    AuditGroup,
     Change,
     ChangePage,
     Decline,
@@ -41,6 +42,7 @@ __all__ = [
     "Account",
     "AsyncClient",
     "Audit",
+    "AuditGroup",
     "Change",
     "ChangePage",
     "Client",

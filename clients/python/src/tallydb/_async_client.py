@@ -135,8 +135,9 @@ class AsyncClient(BaseClient):
         prefix: str | None = None,
         effective_through: date | None = None,
         digest: bool = False,
+        group_by_depth: int | None = None,
     ) -> Audit:
-        return await self._run(calls.audit(at, prefix, effective_through, digest))
+        return await self._run(calls.audit(at, prefix, effective_through, digest, group_by_depth))
 
     async def close_period(self, id: str, through: date) -> Receipt:
         return await self._run(calls.close_period(id, through))

@@ -35,6 +35,7 @@ from ._messages import (
 from ._types import (
     Account,
     Audit,
+    AuditGroup,
     ChangePage,
     Entry,
     Leg,
@@ -302,11 +303,22 @@ def changes(
 
 
 @_checked
-def audit(at: Moment | None, prefix: str | None, effective_through: date | None, digest: bool) -> Call[Audit]:
+def audit(
+    at: Moment | None,
+    prefix: str | None,
+    effective_through: date | None,
+    digest: bool,
+    group_by_depth: int | None,
+) -> Call[Audit]:
+    def totals(of: ledger_pb2.Audit | ledger_pb2.AuditGroup) -> dict[str, int]:
+        return {currency: int(total) for currency, total in of.totals.items()}
+
     def decode(encoded: bytes) -> Audit:
         sums = ledger_pb2.Audit.FromString(encoded)
-        totals = {currency: int(total) for currency, total in sums.totals.items()}
-        return Audit(sums.timestamp, sums.accounts, totals, sums.balanced, optional(sums, "digest"))
+        groups = tuple(AuditGroup(optional(it, "prefix"), it.accounts, totals(it)) for it in sums.groups)
+        return Audit(
+            sums.timestamp, sums.accounts, totals(sums), sums.balanced, optional(sums, "digest"), groups
+        )
 
     check_texts(prefix)
     encoded = ledger_pb2.AuditRequest(
@@ -314,6 +326,7 @@ def audit(at: Moment | None, prefix: str | None, effective_through: date | None,
         prefix=prefix,
         effective_through=to_day(effective_through),
         digest=to_flag(digest),
+        group_by_depth=group_by_depth,
     ).SerializeToString()
     return Call(next(_tags), encoded, False, decode, "/tallydb.v1.Ledger/RunAudit")
 

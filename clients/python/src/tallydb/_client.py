@@ -155,12 +155,15 @@ class Client(BaseClient):
         prefix: str | None = None,
         effective_through: date | None = None,
         digest: bool = False,
+        group_by_depth: int | None = None,
     ) -> Audit:
         """Sums every balance, or those of the accounts whose names have a prefix.
 
         It needs the role of an auditor or an admin. With `digest`, it also hashes all history.
+        With `group_by_depth`, it also sums each class of accounts. A class is that many of the first parts
+        of a name, each with its slash.
         """
-        return self._run(calls.audit(at, prefix, effective_through, digest))
+        return self._run(calls.audit(at, prefix, effective_through, digest, group_by_depth))
 
     def close_period(self, id: str, through: date) -> Receipt:
         """Has later transfers declined if they are dated up to this day. For a treasurer or an admin."""

@@ -212,6 +212,17 @@ class Entry(Timestamped):
 
 
 @dataclass(frozen=True, slots=True)
+class AuditGroup:
+    """One class of accounts in a trial balance."""
+
+    prefix: str | None
+    """None for the accounts that have no name."""
+    accounts: int
+    totals: dict[str, int]
+    """By currency."""
+
+
+@dataclass(frozen=True, slots=True)
 class Audit(Timestamped):
     """The sum of all balances at one moment."""
 
@@ -221,6 +232,8 @@ class Audit(Timestamped):
     balanced: bool
     digest: str | None = None
     """Of all history up to the timestamp, in hex, if that was asked for."""
+    groups: tuple[AuditGroup, ...] = ()
+    """The classes of a trial balance, in order of prefix, and last the accounts that have no name."""
 
 
 @dataclass(frozen=True, slots=True)

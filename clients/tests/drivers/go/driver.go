@@ -45,6 +45,7 @@ type request struct {
 	Pairs                                            [][2]uint64
 	Name, Prefix, Label, Metadata, Cursor            string
 	Day                                              tallydb.Day
+	Depth                                            uint32
 	CreditLimit                                      int64
 	SweepTo                                          *uint64
 	Over, Force, Digest                              bool
@@ -127,8 +128,8 @@ func run(r request) (any, error) {
 	case "changes":
 		return follow(ctx, client, r)
 	case "audit":
-		if r.Prefix != "" || r.Day != "" || r.Digest {
-			return client.QueryAudit(ctx, tallydb.AuditQuery{At: r.At.Time, Prefix: r.Prefix, EffectiveThrough: r.Day, Digest: r.Digest})
+		if r.Prefix != "" || r.Day != "" || r.Digest || r.Depth != 0 {
+			return client.QueryAudit(ctx, tallydb.AuditQuery{At: r.At.Time, Prefix: r.Prefix, EffectiveThrough: r.Day, Digest: r.Digest, GroupByDepth: r.Depth})
 		}
 		return client.Audit(ctx, r.At.Time)
 	case "transfer":

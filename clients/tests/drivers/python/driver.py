@@ -114,7 +114,11 @@ def start(r):
             return follow(client.changes(**start, **span), r["untilId"])
         case "audit":
             return client.audit(
-                at=at, prefix=r.get("prefix"), effective_through=day, digest=r.get("digest", False)
+                at=at,
+                prefix=r.get("prefix"),
+                effective_through=day,
+                digest=r.get("digest", False),
+                group_by_depth=r.get("depth"),
             )
         case "transfer":
             return client.transfer(transfer(r["transfer"]))

@@ -80,8 +80,10 @@ async function run(r: any): Promise<unknown> {
         if (page.changes.some((change) => change.id === r.untilId)) return { ...page, changes };
       }
       throw new Error("the feed has ended");
-    case "audit":
-      return client.audit({ ...options, at, prefix: r.prefix, effectiveThrough, digest: r.digest });
+    case "audit": {
+      const groupByDepth = r.depth === undefined ? undefined : Number(r.depth);
+      return client.audit({ ...options, at, prefix: r.prefix, effectiveThrough, digest: r.digest, groupByDepth });
+    }
     case "transfer":
       return client.transfer(transfer(r.transfer), options);
     case "transferMany":

@@ -218,7 +218,7 @@ fn admit_scan(span: &Span, kind: ScanKind) -> Result<(), Invalid> {
         ScanKind::Rows(limit) if is_among_actions(span) || is_in_one_index(span) => {
             return admit_limit(limit, MAX_PAGE);
         }
-        ScanKind::Sum if is_in_one_index(span) => return Ok(()),
+        ScanKind::Sum | ScanKind::Subtotals(_) if is_in_one_index(span) => return Ok(()),
         ScanKind::Rows(limit) => admit_limit(limit, MAX_PAGE)?,
         ScanKind::Versions(_) if actions::cluster_span().within(span).as_ref() == Some(span) => {
             return Ok(());
@@ -233,7 +233,7 @@ fn admit_scan(span: &Span, kind: ScanKind) -> Result<(), Invalid> {
                 && !span.overlaps(&Span::of_prefix(COLLECTED_PREFIX));
             return require(lasting, "span", "has keys whose past is not kept");
         }
-        ScanKind::Sum | ScanKind::Digest(_) | ScanKind::Commits(_) => {}
+        ScanKind::Sum | ScanKind::Subtotals(_) | ScanKind::Digest(_) | ScanKind::Commits(_) => {}
     }
     let ledger = keys::span();
     require(ledger.start <= span.start && span.end <= ledger.end, "span", "is outside the ledger")

@@ -320,10 +320,17 @@ pub fn span_of(first: AccountId, last: AccountId) -> Span {
 }
 
 /// The keys that start with `prefix`, and go on with one of these accounts.
-pub(crate) fn under(prefix: u8, accounts: RangeInclusive<AccountId>) -> Span {
+pub fn under(prefix: u8, accounts: RangeInclusive<AccountId>) -> Span {
     let start = |account: u64| Position::of(Key::concat(&[&[prefix], &account.to_be_bytes()]));
     let end = accounts.end().0.checked_add(1).map_or(Span::of_prefix(prefix).end, start);
     Span { start: start(accounts.start().0), end }
+}
+
+/// For a position among keys that go on with an account after their first byte: all that lower accounts have there lies before it.
+pub fn account_at(position: &Position) -> AccountId {
+    let mut id = [0; 8];
+    id.iter_mut().zip(position.key.iter().skip(1)).for_each(|(to, from)| *to = *from);
+    AccountId(u64::from_be_bytes(id))
 }
 
 /// The account that a key of the ledger belongs to, and the rest of the key.
@@ -384,14 +391,11 @@ pub fn join_record(payer: AccountId, id: &[u8], step: Option<u8>) -> Key {
 /// This is how the bounds of a range are shown: it holds the balances from that of its start up
 /// to that of its end. The two are equal for a range that holds only records or old history.
 pub fn first_account_from(position: &Position) -> Option<AccountId> {
-    let rest = match position.key.split_first() {
-        Some((&PREFIX, rest)) => rest,
-        Some((&first, _)) if first > PREFIX => return None,
-        _ => &[],
+    let AccountId(id) = match position.key.first() {
+        Some(&PREFIX) => account_at(position),
+        Some(&first) if first > PREFIX => return None,
+        _ => AccountId(0),
     };
-    let mut id = [0; 8];
-    id.iter_mut().zip(rest).for_each(|(to, from)| *to = *from);
-    let id = u64::from_be_bytes(id);
     if *position <= Position::of(account(AccountId(id))) {
         Some(AccountId(id))
     } else {

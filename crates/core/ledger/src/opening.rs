@@ -119,6 +119,11 @@ impl OpeningTerms {
         let Some(row) = &head.row else { return Ok(Self::default()) };
         wire::decode(&row.value).or(Err(Error::Unintelligible))
     }
+
+    /// Reads only the name from the value of that row, and copies nothing.
+    pub fn name_in(value: &[u8]) -> Result<Option<&str>, Error> {
+        Ok(postcard::take_from_bytes(value).or(Err(Error::Unintelligible))?.0)
+    }
 }
 
 /// The opening of one account, whose id has been settled.

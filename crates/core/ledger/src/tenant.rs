@@ -184,9 +184,13 @@ impl Tenant {
                     (ScanKind::Rows(_), true) => Access::Mediated,
                     _ if span.overlaps(&actions::periods_span()) => Access::Mediated,
                     (ScanKind::Records(_) | ScanKind::Commits(_), false) => Access::Mediated,
-                    (ScanKind::Sum | ScanKind::Rows(_) | ScanKind::Versions(_), false) => {
-                        Access::Direct
-                    }
+                    (
+                        ScanKind::Sum
+                        | ScanKind::Subtotals(_)
+                        | ScanKind::Rows(_)
+                        | ScanKind::Versions(_),
+                        false,
+                    ) => Access::Direct,
                     _ => Access::Forbidden,
                 }
             }

@@ -165,7 +165,10 @@ impl Query {
         match self {
             Self::Head(_) | Self::Record(_) => Urgency::LookUp,
             Self::HeadAt { .. } | Self::History { .. } => Urgency::Past,
-            Self::Scan { kind: ScanKind::Sum | ScanKind::Digest(_), .. } => Urgency::Audit,
+            Self::Scan {
+                kind: ScanKind::Sum | ScanKind::Subtotals(_) | ScanKind::Digest(_),
+                ..
+            } => Urgency::Audit,
             Self::Scan { kind: ScanKind::LastChange(_), .. } => Urgency::Bulk,
             Self::Scan { kind: ScanKind::Rows(_), span, .. }
                 if span.start.key.first() == Some(&DIRECTORY_PREFIX) =>

@@ -209,6 +209,9 @@ impl Data {
         let mut gathered = match kind {
             ScanKind::Sum => Gathered::Sums(BTreeMap::new(), 0),
             ScanKind::Rows(limit) => Gathered::Rows(Vec::new(), limit, 0),
+            ScanKind::Subtotals(through) => {
+                Gathered::Subtotals(tally_types::SubtotalWriter::new(through))
+            }
             ScanKind::LastChange(_) => Gathered::LastChange(Timestamp::ZERO),
             ScanKind::Checksum => return self.checksum(span, at),
             ScanKind::ChecksumAfter(_) => return Answer::Failed,

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use tally_types::{
-    Head, Key, Position, Record, Row, Scanned, Size, Sum, Timestamp, Value, Version, is_collected,
-    wire,
+    Head, Key, Position, Record, Row, Scanned, Size, SubtotalWriter, Sum, Timestamp, Value,
+    Version, is_collected, wire,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -37,6 +37,8 @@ pub enum Gathered {
     Sums(BTreeMap<Value, (u64, i128)>, usize),
     /// The rows themselves, how many are wanted, and the size of their values.
     Rows(Vec<(Key, Head)>, u32, usize),
+    /// The sum for each number that keys have.
+    Subtotals(SubtotalWriter),
     /// The newest write or deletion.
     LastChange(Timestamp),
 }
@@ -48,6 +50,7 @@ impl Gathered {
         match (self, row) {
             (Self::LastChange(last), _) => *last = written.max(*last),
             (_, None) => {}
+            (Self::Subtotals(page), Some(row)) => page.add(key, row),
             (Self::Sums(sums, bytes), Some(row)) => {
                 *bytes += row.value.len().saturating_sub(SMALL_VALUE_BYTES);
                 let (rows, total) = match sums.get_mut(&row.value) {
@@ -69,6 +72,7 @@ impl Gathered {
         match self {
             Self::Sums(_, bytes) => *bytes >= PAGE_BYTES,
             Self::Rows(rows, limit, bytes) => rows.len() >= *limit as usize || *bytes >= PAGE_BYTES,
+            Self::Subtotals(page) => page.is_full(),
             Self::LastChange(_) => false,
         }
     }
@@ -79,6 +83,7 @@ impl Gathered {
         match self {
             Self::Sums(sums, _) => Scanned::Sums(sums.into_iter().map(sum).collect()),
             Self::Rows(rows, ..) => Scanned::Rows(rows),
+            Self::Subtotals(page) => Scanned::Subtotals(page.finish()),
             Self::LastChange(last) => Scanned::LastChange(last),
         }
     }

@@ -119,6 +119,7 @@ impl Request {
                     | ScanKind::Records(_)
                     | ScanKind::History(_)
                     | ScanKind::Commits(_)
+                    | ScanKind::Subtotals(_)
                     | ScanKind::Digest(_),
                 ..
             }) => page(MAX_WEIGHED_ITEMS),

@@ -130,6 +130,7 @@ impl Scanned {
             Self::Versions(all) => all.iter().map(|(key, it)| item(key, it.bytes())).sum(),
             Self::Records(all) => all.iter().map(|(key, it)| item(key, it.memo.len())).sum(),
             Self::Commits(all) => all.iter().map(Committed::bytes).sum(),
+            Self::Subtotals(page) => page.bytes(),
             Self::Files(encoded) => encoded.len(),
             Self::History(_, encoded) => encoded.len(),
             Self::Digest(lanes) => size_of_val(&lanes[..]),
@@ -437,6 +438,9 @@ pub enum ScanKind {
     Digest(Timestamp),
     /// What `Versions` and `Records` return together, but packed, in a span whose whole history is kept.
     History(Timestamp),
+    /// Sums the counters of the rows whose keys share a [number](crate::Subtotal), for each number. It leaves out a row whose
+    /// key goes on with four bytes that are above these.
+    Subtotals(u32),
 }
 
 /// The result of a scan, one variant per [`ScanKind`].
@@ -466,6 +470,8 @@ pub enum Scanned {
     Digest(Vec<u16>),
     /// So many versions and records, in order of position, encoded as a log entry's changes are.
     History(u32, Value),
+    /// In order of key.
+    Subtotals(crate::Subtotals),
 }
 
 /// The rows that share one value.

@@ -82,7 +82,11 @@ impl ScanKind {
             Self::History(_) => Self::History(after),
             Self::Digest(_) => Self::Digest(after),
             Self::Commits(_) => Self::Commits(after),
-            Self::Sum | Self::Rows(_) | Self::LastChange(_) | Self::Files(_) => self,
+            Self::Sum
+            | Self::Subtotals(_)
+            | Self::Rows(_)
+            | Self::LastChange(_)
+            | Self::Files(_) => self,
         }
     }
 }

@@ -118,6 +118,8 @@ pub enum Limit {
     PiledUpIntents,
     /// The fewest rows that a tenure preloads at once.
     PreloadedRows,
+    /// How many accounts an audit by prefix reads one by one, sooner than scan all.
+    AuditLookups,
 }
 
 #[cfg(feature = "testhooks")]

@@ -1,4 +1,4 @@
-//! Balances, statements and audits by business date, and the closing of periods. [`tally_ledger::dates`] has the idea.
+//! Balances and statements by business date, and the closing of periods. [`tally_ledger::dates`] has the idea.
 
 use std::collections::BTreeMap;
 
@@ -8,19 +8,19 @@ use futures::{
     stream,
 };
 use tally_ledger::{
-    Account, AccountId, AsOf, Audit, Day, Error, Invalid, MAX_PAGE, PeriodClosing, Receipt, Tenant,
+    Account, AccountId, AsOf, Day, Error, Invalid, MAX_PAGE, PeriodClosing, Receipt,
     dates::{self, Correction},
     keys,
 };
 use tally_types::{
-    Head, Key, Response, Row, ScanKind, Scanned, Span, Sum, Timestamp, Value, Version, When,
+    Head, Key, Response, Row, ScanKind, Scanned, Span, Timestamp, Value, Version, When,
 };
 
 use crate::{Client, Cluster, Via};
 
 /// The most accounts in one read by business date.
 pub const MAX_DATED_ACCOUNTS: usize = 1000;
-/// How many accounts, or how many ranges, one such read has at work at once.
+/// How many accounts one such read has at work at once.
 const PARALLEL: usize = 64;
 /// The most tallies whose histories one statement reads at once.
 const MAX_WAVE: usize = 128;
@@ -86,69 +86,6 @@ impl<C: Cluster> Client<C> {
             Ok(Account { balance, available: narrow(i128::from(balance) - held)?, ..account })
         });
         redated.buffered(PARALLEL).try_collect().await.map_err(Error::at_picked_timestamp)
-    }
-
-    /// As [`Self::audit`], but of the balances [through](Self::balances_through) `day`. It counts every account that
-    /// existed at the audit's moment.
-    pub async fn audit_through(&self, day: Day, chosen: Option<Timestamp>) -> Result<Audit, Error> {
-        let mut audit = self.audit(chosen).await?;
-        let (tallies, at) = (|| Span::of_prefix(keys::TALLY_PREFIX), audit.timestamp);
-        let ended = at.min(day.end());
-        let sums = try_join3(
-            self.sums(keys::span(), ended),
-            self.sums(tallies(), ended),
-            self.sums(tallies(), at),
-        );
-        let (balances, tallied_then, tallied) = sums.await.map_err(Error::at_picked_timestamp)?;
-        let mut then = Audit::new(ended);
-        balances.iter().try_for_each(|sum| then.add(sum))?;
-        for (currency, total) in &mut audit.totals {
-            *total = then.totals.get(currency).copied().unwrap_or(0);
-        }
-        for (sums, sign, last) in [(tallied_then, -1, Day::LAST), (tallied, 1, day)] {
-            for sum in &sums {
-                let (currency, dated) = dates::of_sum(sum)?;
-                *audit.totals.entry(currency).or_default() +=
-                    if dated <= last { sign * sum.total } else { 0 };
-            }
-        }
-        // The corrections of a transfer are made from its legs, and so sum to zero, but only over all accounts.
-        if let Some(tenant) = self.cluster.tenant() {
-            self.correct(&mut audit, tenant, day).await.map_err(Error::at_picked_timestamp)?;
-        }
-        Ok(audit)
-    }
-
-    /// Adds the corrections of a tenant's accounts to its audit through `day`.
-    async fn correct(&self, audit: &mut Audit, tenant: Tenant, day: Day) -> Result<(), Error> {
-        let barrier = Correction::barrier(*tenant.accounts().start());
-        let Response::Row { at: complete, .. } = self.call(barrier).await? else {
-            return Err(Error::Unintelligible);
-        };
-        let mut changes = BTreeMap::<AccountId, i128>::new();
-        let count = |key: Key, head: Head| {
-            let Some(account) = Correction::account_of(&key) else { return Ok(()) };
-            let correction = Correction::from_value(&head.row.ok_or(Error::Unintelligible)?.value)?;
-            *changes.entry(account).or_default() += correction.change(day, audit.timestamp);
-            Ok(())
-        };
-        self.visit_rows(Span::of_prefix(keys::CORRECTION_PREFIX), complete, count).await?;
-        changes.retain(|_, change| *change != 0);
-        let when = When::At(audit.timestamp);
-        let reads = stream::iter(changes).map(|(id, change)| async move {
-            let account = self.read_account(id, when).await?.value.ok_or(Error::Unintelligible)?;
-            Ok::<_, Error>((account.currency, change))
-        });
-        let mut reads = reads.buffer_unordered(PARALLEL);
-        while let Some((currency, change)) = reads.try_next().await? {
-            *audit.totals.entry(currency).or_default() += change;
-        }
-        Ok(())
-    }
-
-    async fn sums(&self, span: Span, at: Timestamp) -> Result<Vec<Sum>, Error> {
-        let pieces = stream::iter(self.pieces(span).await);
-        pieces.map(|piece| self.sum(piece, at)).buffer_unordered(PARALLEL).try_concat().await
     }
 
     /// Reads an account's books through `day` as of `at`, with the `most` newest of its corrected entries.

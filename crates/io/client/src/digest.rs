@@ -7,7 +7,7 @@ use solana_lattice_hash::lt_hash::LtHash;
 use tally_ledger::{Error, keys};
 use tally_types::{Scan, ScanKind, Scanned, Span, Timestamp};
 
-use crate::{Client, Cluster, Via};
+use crate::{Client, Cluster, Via, moments::Moment};
 
 /// How many ranges are at work at once. Each page is as much work as one of the feed's.
 const PARALLEL_SCANS: usize = 16;
@@ -44,19 +44,22 @@ impl<C: Cluster> Client<C> {
     /// The digest of every change up to `at`, which is usually an [audit's](Self::audit) timestamp. The
     /// nodes read all of that history, the archived part too.
     pub async fn digest(&self, at: Timestamp) -> Result<Digest, Error> {
-        let pieces = stream::iter(self.pieces(keys::span()).await);
-        let mut parts = pieces.map(|it| self.digest_of(it, at)).buffer_unordered(PARALLEL_SCANS);
-        let mut whole = Digest::default();
-        while let Some(part) = parts.try_next().await? {
-            whole.0.mix_in(&part.0);
-        }
-        self.check_moment("at", at).await?;
-        Ok(whole)
+        let read = |at| async move {
+            let pieces = stream::iter(self.pieces(keys::span()).await);
+            let mut parts =
+                pieces.map(|it| self.digest_of(it, at)).buffer_unordered(PARALLEL_SCANS);
+            let mut whole = Digest::default();
+            while let Some(part) = parts.try_next().await? {
+                whole.0.mix_in(&part.0);
+            }
+            Ok(whole)
+        };
+        Ok(self.read_at(keys::span().start, Some(at), read).await?.value)
     }
 
-    async fn digest_of(&self, span: Span, at: Timestamp) -> Result<Digest, Error> {
+    async fn digest_of(&self, span: Span, at: Moment) -> Result<Digest, Error> {
         let (mut digest, mut scan) = (Digest::default(), Scan::new(span));
-        let kind = ScanKind::Digest(Timestamp::ZERO);
+        let (at, kind) = (at.timestamp(), ScanKind::Digest(Timestamp::ZERO));
         while let Some(page) = self.next_page(&mut scan, at, kind, Via::RouteWithRetries).await? {
             let Scanned::Digest(lanes) = page else { return Err(Error::Unintelligible) };
             digest.0.mix_in(&LtHash(lanes.try_into().or(Err(Error::Unintelligible))?));

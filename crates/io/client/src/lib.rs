@@ -73,6 +73,7 @@ mod reservations;
 mod restore;
 mod retry;
 mod scan_limit;
+mod scans;
 mod session;
 mod statements;
 mod tags;
@@ -81,6 +82,7 @@ mod transaction;
 pub use actions::ActionPage;
 pub use adjustments::Adjusted;
 pub use admin::RangeInfo;
+pub use audit::AuditProgress;
 pub use backfill::{Backfill, Migration};
 pub use cluster::{Client, Cluster, Via};
 pub use comparison::Comparison;
@@ -104,11 +106,11 @@ pub use tags::TagPage;
 pub use tally_ledger::cross_check::{Findings, Torn};
 pub use tally_ledger::user_keys::{Commit, Ending, KeyRange, TransactionBuilder};
 pub use tally_ledger::{
-    Account, AccountId, AccountName, AccountSpec, AsOf, AtomicBatch, Audit, Capture,
+    Account, AccountId, AccountName, AccountSpec, AsOf, AtomicBatch, Audit, AuditQuery, Capture,
     CaptureOptions, Change, Currency, Cursor, Day, Difference, Entry, Error, FoundHold, Hold,
     HoldEnding, HoldState, HoldTerms, Invalid, Leg, Listing, NewAccount, Opened, Opening,
     PeriodClosing, Placed, Portion, Reason, Receipt, Reference, Start, State, Statement, Status,
-    Tag, Tenant, Transfer, TransferId, TransferKey,
+    Tag, Tenant, Transfer, TransferId, TransferKey, TrialBalance,
 };
 pub use tally_routing::Counters;
 pub use tally_security::{Credentials, Token};

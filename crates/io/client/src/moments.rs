@@ -5,7 +5,7 @@
 //! wrong unit.
 
 use chrono::{DateTime, SecondsFormat};
-use tally_ledger::{Error, Invalid, keys, wrong_unit};
+use tally_ledger::{AsOf, Error, Invalid, keys, wrong_unit};
 use tally_types::{Position, Timestamp};
 
 use crate::{Client, Cluster, Via};
@@ -67,7 +67,41 @@ pub(crate) fn spell(moment: Timestamp) -> String {
     time.to_rfc3339_opts(SecondsFormat::Nanos, true)
 }
 
+/// The moment of a snapshot. Only [`Client::read_at`] makes one, so a read that takes one cannot forget the check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Moment(Timestamp);
+
+impl Moment {
+    pub fn timestamp(self) -> Timestamp {
+        self.0
+    }
+
+    /// The same, or `earlier`, as a step towards an answer that is about this moment. That needs no check of its own.
+    pub fn or_earlier(self, earlier: Timestamp) -> Self {
+        Self(self.0.min(earlier))
+    }
+}
+
 impl<C: Cluster> Client<C> {
+    /// Runs `read` at `chosen`, or else at a moment that the range at `near` picks. A chosen moment is
+    /// checked once the read has its answer, since that may have waited through a restore.
+    pub(crate) async fn read_at<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        near: Position,
+        chosen: Option<Timestamp>,
+        read: impl FnOnce(Moment) -> F,
+    ) -> Result<AsOf<T>, Error> {
+        let at = match chosen {
+            Some(at) => at,
+            None => self.clock_at(near.clone()).await?.latest,
+        };
+        let value = read(Moment(at)).await.map_err(|error| error.at_timestamp(chosen.is_some()))?;
+        if chosen.is_some() {
+            self.check_moment_near(near, "at", at).await?;
+        }
+        Ok(AsOf { timestamp: at, value })
+    }
+
     /// When the [books began](tally_types::History::began).
     pub async fn beginning(&self) -> Result<Timestamp, Error> {
         Ok(self.history().await?.began)

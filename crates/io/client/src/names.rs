@@ -2,17 +2,17 @@
 
 use std::ops::RangeInclusive;
 
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use quick_cache::{Weighter, sync::Cache};
 use tally_ledger::{
-    Account, AccountId, AccountName, AsOf, Audit, Day, Error, MAX_PAGE, NameEntry, OpeningTerms,
-    Tenant, keys, metadata_from_response,
+    Account, AccountId, AccountName, AsOf, Error, MAX_PAGE, NameEntry, OpeningTerms, Tenant, keys,
+    metadata_from_response,
 };
 use tally_types::{
     DataRequest, Head, Key, Position, Response, ScanKind, Scanned, Span, Timestamp, When,
 };
 
-use crate::{Client, Cluster, Via, cluster::WINDOW, statements::check_limit};
+use crate::{Client, Cluster, Via, cluster::WINDOW, moments::Moment, statements::check_limit};
 
 /// About what a name takes in a [`NameCache`], besides its text.
 const BYTES_PER_NAME: u64 = 80;
@@ -75,8 +75,9 @@ impl<C: Cluster> Client<C> {
         let (None, When::At(at)) = (found, when) else { return Ok(found) };
         // This waits for a moment that is ahead, by which the name may yet be taken.
         let key = keys::name(name.as_str(), self.namespace());
-        let head = self.head(key.clone(), when).await.map_err(|error| error.blaming("at"))?;
-        self.check_moment_near(Position::of(key), "at", at).await?;
+        let read = |at: Moment| self.head(key.clone(), When::At(at.timestamp()));
+        let head = self.read_at(Position::of(key.clone()), Some(at), read).await;
+        let head = head.map_err(|error| error.blaming("at"))?.value;
         NameEntry::account_in(&head)
     }
 
@@ -124,7 +125,8 @@ impl<C: Cluster> Client<C> {
     ) -> Result<AsOf<AccountPage>, Error> {
         check_limit(limit)?;
         let span = NameEntry::span(prefix, cursor)?;
-        self.read_index(span.start.clone(), chosen, |at| async move {
+        self.read_at(span.start.clone(), chosen, |at| async move {
+            let at = at.timestamp();
             let mut entries =
                 NameEntry::from_rows(&self.rows(span, at, limit as usize + 1).await?)?;
             let next = entries.get(limit as usize).map(NameEntry::cursor);
@@ -132,64 +134,6 @@ impl<C: Cluster> Client<C> {
             Ok(AccountPage { accounts: self.accounts_of(entries, at).await?, next })
         })
         .await
-    }
-
-    /// As [`Self::audit`], for the accounts whose names start with `prefix`. It reads each of them.
-    pub async fn audit_prefix(
-        &self,
-        prefix: &str,
-        chosen: Option<Timestamp>,
-    ) -> Result<Audit, Error> {
-        self.audit_prefix_through(prefix, None, chosen).await
-    }
-
-    /// The same, but of their [balances through](Self::balances_through) a `day`, if one is given.
-    pub async fn audit_prefix_through(
-        &self,
-        prefix: &str,
-        day: Option<Day>,
-        chosen: Option<Timestamp>,
-    ) -> Result<Audit, Error> {
-        let span = NameEntry::span(prefix, None)?;
-        let read = self.read_index(span.start.clone(), chosen, |at| async move {
-            let (mut audit, mut rest) = (Audit::new(at), Some(span));
-            while let Some(span) = rest {
-                let page =
-                    self.scan(span, at, ScanKind::Rows(MAX_PAGE), Via::RouteWithRetries).await?;
-                let (Scanned::Rows(rows), more) = page else { return Err(Error::Unintelligible) };
-                let mut reads = Vec::new();
-                for rows in rows.chunks(WINDOW) {
-                    reads.push(self.accounts_of(NameEntry::from_rows(rows)?, at));
-                }
-                let mut accounts =
-                    Vec::from_iter(try_join_all(reads).await?.iter().flatten().map(|(_, it)| *it));
-                if let Some(day) = day {
-                    accounts = self.redated(accounts, day, at).await?;
-                }
-                accounts.iter().for_each(|account| audit.add_account(account));
-                rest = more;
-            }
-            Ok(audit)
-        });
-        Ok(read.await?.value)
-    }
-
-    /// Runs `read` at `chosen`, or else at a moment that the index's range at `start` picks.
-    async fn read_index<T, F: Future<Output = Result<T, Error>>>(
-        &self,
-        start: Position,
-        chosen: Option<Timestamp>,
-        read: impl FnOnce(Timestamp) -> F,
-    ) -> Result<AsOf<T>, Error> {
-        let at = match chosen {
-            Some(at) => at,
-            None => self.clock_at(start.clone()).await?.latest,
-        };
-        let value = read(at).await.map_err(|error| error.at_timestamp(chosen.is_some()))?;
-        if chosen.is_some() {
-            self.check_moment_near(start, "at", at).await?;
-        }
-        Ok(AsOf { timestamp: at, value })
     }
 
     /// Reads the accounts of entries that the index had at `at`.

@@ -44,6 +44,7 @@ mod stream;
 mod surroundings;
 mod tags;
 mod tenants;
+mod trial_balance;
 #[cfg(feature = "sql")]
 mod tutorial;
 

@@ -45,6 +45,16 @@ pub enum IndexOp {
         items: Vec<(u64, TransferId)>,
         complete: bool,
     },
+    /// Summing the classes of the names with a prefix as of `at`. Each has its number of accounts and its total. The
+    /// `balances` are those of the same accounts, which other operations have read and so have had checked.
+    Classes {
+        scope: Scope,
+        prefix: String,
+        depth: usize,
+        at: u64,
+        classes: BTreeMap<String, (u64, i128)>,
+        balances: BTreeMap<u64, i64>,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -172,14 +182,30 @@ impl Model {
                 is_right || (items.is_empty() && !complete)
             }
             IndexOp::List { scope, ref prefix, at, ref names, complete } => {
-                let listed = self.names.iter().filter(|((name, _), it)| {
-                    name.starts_with(prefix) && it.at <= at && sees(scope, it.account)
-                });
-                let all: Vec<_> =
-                    listed.map(|((name, _), it)| (name.clone(), it.account)).collect();
+                let all = Vec::from_iter(
+                    self.listed(scope, prefix, at).map(|(name, it)| (name.clone(), it)),
+                );
                 all.starts_with(names) && complete == (all.len() == names.len())
             }
+            IndexOp::Classes { scope, ref prefix, depth, at, ref classes, ref balances } => {
+                let mut wanted = BTreeMap::<String, (u64, i128)>::new();
+                for (name, account) in self.listed(scope, prefix, at) {
+                    let Some(balance) = balances.get(&account) else { return false };
+                    let class =
+                        wanted.entry(name.split_inclusive('/').take(depth).collect()).or_default();
+                    *class = (class.0 + 1, class.1 + i128::from(*balance));
+                }
+                wanted == *classes
+            }
         }
+    }
+
+    /// The names with this prefix that a caller sees at `at`, each with its account.
+    fn listed(&self, scope: Scope, prefix: &str, at: u64) -> impl Iterator<Item = (&String, u64)> {
+        let listed = self.names.iter().filter(move |((name, _), it)| {
+            name.starts_with(prefix) && it.at <= at && sees(scope, it.account)
+        });
+        listed.map(|((name, _), it)| (name, it.account))
     }
 }
 
@@ -223,6 +249,28 @@ mod tests {
         assert!(!list(None, 20, &[("a", 1)], true) && !list(None, 20, &[("ab", 2)], false));
         assert!(list(Some((2, 9)), 20, &[("ab", 2)], true));
         assert!(!list(Some((2, 9)), 20, &[("a", 1), ("ab", 2)], true));
+    }
+
+    #[test]
+    fn a_class_has_exactly_the_accounts_of_its_moment_and_their_sum() {
+        let sums = |at, classes: &[(&str, (u64, i128))]| {
+            let classes = classes.iter().map(|(class, sum)| (class.to_string(), *sum)).collect();
+            let balances = [(1, 5), (2, -7)].into();
+            passes(IndexOp::Classes {
+                scope: None,
+                prefix: "a".into(),
+                depth: 1,
+                at,
+                classes,
+                balances,
+            })
+        };
+        assert!(sums(19, &[("a", (1, 5))]) && sums(20, &[("a", (1, 5)), ("ab", (1, -7))]));
+        assert!(
+            !sums(20, &[("a", (1, 5))])
+                && !sums(20, &[("a", (2, -2))])
+                && !sums(19, &[("a", (1, 4))])
+        );
     }
 
     #[test]

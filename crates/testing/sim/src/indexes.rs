@@ -1,13 +1,13 @@
 //! Traffic that uses the ledger's indexes: clients race for a few names, look them up, pay by them,
 //! and list what has a few tags. Half of the requests are those of two tenants, who use the same names and references.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
 use tally_checker::{self as check, Fact, IndexOp, Op};
 use tally_client::{
-    AccountId, AccountName, AccountSpec, Client, Cluster, Denial, Error, Leg, Mediator, Reference,
-    Runtime, Tag, Tenant, Transfer, TransferId, Via,
+    AccountId, AccountName, AccountSpec, AuditQuery, Client, Cluster, Day, Denial, Error, Leg,
+    Mediator, Reference, Runtime, Tag, Tenant, Transfer, TransferId, Via,
     feed::{Event, Kind},
 };
 use tally_ledger::{CommitIds, Invalid, Opening, keys, user_keys};
@@ -235,11 +235,12 @@ impl User<'_> {
             payment.run(&self.recording).await?;
             self.doubtful.pop();
         }
-        match self.rng.between(0..=14) {
+        match self.rng.between(0..=15) {
             0..=3 => self.open().await,
             4..=6 => self.pay_by_name().await,
             7..=9 => self.list().await,
             10..=11 if self.scope().is_some() => self.use_reference().await,
+            15 => self.sum_classes().await,
             _ => self.list_tagged().await,
         }
     }
@@ -300,7 +301,10 @@ impl User<'_> {
             legs.extend([Leg::new(BANK, amount.signum()), Leg::new(account, -amount.signum())]);
         }
         let transfer = Transfer::new(id, legs)?;
-        self.recording.transfer(&with_tags(transfer)).await.map(drop)
+        let mut op = AccountOp::Payment(PaymentOp::Send(with_tags(transfer).into()));
+        let date = self.rng.chance(0.3).then(|| self.date());
+        op.date(|_| date);
+        self.recording.run_account_op(&op).await.map(drop)
     }
 
     /// Pays with a reference that the other tenant wants too, or looks it up.
@@ -355,6 +359,53 @@ impl User<'_> {
         let (scope, tag, complete) = (self.scope(), tag.to_string(), cursor.is_none());
         self.record(start, IndexOp::Tagged { scope, tag, is_hold, items, complete });
         reached("a tag's list was checked");
+        Ok(())
+    }
+
+    /// A moment of yesterday, today or tomorrow.
+    fn date(&mut self) -> Timestamp {
+        self.now() + Duration::from_hours(self.rng.between(0..=48)) - Duration::from_hours(24)
+    }
+
+    /// Takes a trial balance, and then reads each of its accounts at the same moment.
+    async fn sum_classes(&mut self) -> Result<(), Error> {
+        let (start, prefix) = (self.now(), self.rng.pick(&["", "a/", "a/b", "c"]));
+        let (depth, day) =
+            (self.rng.pick(&[1, 2, 3]), self.rng.chance(0.6).then(|| Day::of(self.date())));
+        let query = AuditQuery {
+            prefix: Some(prefix.into()).filter(|_| !prefix.is_empty()),
+            effective_through: day,
+            group_by_depth: Some(depth),
+            at: None,
+        };
+        let balance = self.client.trial_balance(&query, |_| ()).await?;
+        let at = balance.audit.timestamp;
+        if query.prefix.is_none() && self.scope().is_none() {
+            self.recording.record(start, recorder::audit(When::Now, balance.audit.clone()));
+        }
+        let page = self.client.accounts_by_prefix(prefix, Some(at), 1000, None).await;
+        let (mut balances, day) = (BTreeMap::new(), day.unwrap_or(Day::LAST));
+        let ids = Vec::from_iter(
+            page.map_err(Error::at_picked_timestamp)?.value.accounts.iter().map(|it| it.1.id),
+        );
+        if !ids.is_empty() {
+            let read = self.client.balances_through(&ids, day, When::At(at)).await;
+            for found in read.map_err(Error::at_picked_timestamp)?.value.into_iter().flatten() {
+                let (account, balance, day) = (found.id.0, found.balance, day.number());
+                let fact = Fact::Dated { account, day, balance, after: at.0, entries: 0 };
+                self.recording
+                    .record(start, Op::Seen { when: check::When::Strong, timestamp: at.0, fact });
+                balances.insert(account, balance);
+            }
+        }
+        let classes = balance
+            .classes
+            .into_iter()
+            .map(|(class, it)| (class, (it.accounts, it.totals.values().sum())));
+        let (scope, prefix, depth, classes) =
+            (self.scope(), prefix.into(), depth as usize, classes.collect());
+        self.record(start, IndexOp::Classes { scope, prefix, depth, at: at.0, classes, balances });
+        reached("a trial balance was checked");
         Ok(())
     }
 

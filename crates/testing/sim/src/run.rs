@@ -19,6 +19,7 @@ const SMALL_LIMITS: &[(Limit, usize)] = &[
     (Limit::ListedReservations, 1),
     (Limit::RepeatedReservations, 2),
     (Limit::CellVoters, 0),
+    (Limit::AuditLookups, 1),
     (Limit::WatchedIntents, 1),
     (Limit::RevocationMillis, 8),
     (Limit::PreloadedRows, 1),

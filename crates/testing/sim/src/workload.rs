@@ -209,7 +209,7 @@ impl Generator {
                 limit: self.rng.pick(&[1, 3, 20]),
                 is_oldest_first: self.rng.chance(0.3),
             },
-            11 => DatedOp::Audit(day),
+            11 => DatedOp::Audit { day, is_by_class: self.rng.chance(0.5) },
             _ => {
                 let mut action = self.undated_action(time);
                 if let Action::AccountOp(op) = &mut action {

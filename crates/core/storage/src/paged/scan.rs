@@ -81,6 +81,13 @@ impl View {
         let wanted = match kind {
             ScanKind::Sum => return self.rows(span, at, Gathered::Sums(BTreeMap::new(), 0)),
             ScanKind::Rows(it) => return self.rows(span, at, Gathered::Rows(Vec::new(), it, 0)),
+            ScanKind::Subtotals(through) => {
+                return self.rows(
+                    span,
+                    at,
+                    Gathered::Subtotals(tally_types::SubtotalWriter::new(through)),
+                );
+            }
             ScanKind::LastChange(_) => {
                 return self.rows(span, at, Gathered::LastChange(Timestamp::ZERO));
             }

@@ -306,15 +306,24 @@ impl From<client::Statement> for Statement {
     }
 }
 
-impl From<client::Audit> for Audit {
-    fn from(audit: client::Audit) -> Self {
-        let totals = audit.totals.iter().map(|(code, sum)| (code.to_string(), sum.to_string()));
+impl From<client::TrialBalance> for Audit {
+    fn from(balance: client::TrialBalance) -> Self {
+        let totals = |audit: &client::Audit| {
+            audit.totals.iter().map(|(code, sum)| (code.to_string(), sum.to_string())).collect()
+        };
+        let groups = balance.groups().map(|(prefix, class)| AuditGroup {
+            prefix: prefix.map(Into::into),
+            accounts: class.accounts,
+            totals: totals(class),
+        });
+        let audit = &balance.audit;
         Self {
             timestamp: audit.timestamp.0,
             accounts: audit.accounts,
-            totals: totals.collect(),
+            totals: totals(audit),
             balanced: audit.balanced(),
             digest: None,
+            groups: groups.collect(),
         }
     }
 }

@@ -248,18 +248,19 @@ impl Api {
     pub async fn run_audit(&self, caller: &Caller, request: AuditRequest) -> Result<Audit> {
         let run = async {
             let _slot = self.admit_scans(caller, AUDIT_SCANS)?;
-            let (client, at) = (self.long_running_client(), request.at.map(Timestamp));
-            let audit =
-                match (&request.prefix, effective_through(request.effective_through.as_deref())?) {
-                    (Some(prefix), day) => client.audit_prefix_through(prefix, day, at).await?,
-                    (None, Some(day)) => client.audit_through(day, at).await?,
-                    (None, None) => client.audit(at).await?,
-                };
+            let query = tally_client::AuditQuery {
+                at: request.at.map(Timestamp),
+                prefix: request.prefix.clone(),
+                effective_through: effective_through(request.effective_through.as_deref())?,
+                group_by_depth: request.group_by_depth,
+            };
+            let client = self.long_running_client();
+            let balance = client.trial_balance(&query, |_| ()).await?;
             let mut digest = None;
             if request.digest() {
-                digest = Some(client.digest(audit.timestamp).await?.to_string());
+                digest = Some(client.digest(balance.audit.timestamp).await?.to_string());
             }
-            Ok(Audit { digest, ..audit.into() })
+            Ok(Audit { digest, ..balance.into() })
         };
         self.metrics.observe("run_audit", run).await
     }

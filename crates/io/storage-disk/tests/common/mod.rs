@@ -97,7 +97,9 @@ pub fn scan(
             Scanned::Versions(piece) => versions.extend(piece),
             Scanned::Records(piece) => records.extend(piece),
             Scanned::Commits(piece) => commits.extend(piece),
-            Scanned::History(..) => unreachable!("the engine's own tests compare those"),
+            Scanned::History(..) | Scanned::Subtotals(_) => {
+                unreachable!("other tests compare those")
+            }
             Scanned::Digest(_) | Scanned::Files(_) | Scanned::Periods(_) => {
                 unreachable!("these engines have no archive")
             }
@@ -105,7 +107,7 @@ pub fn scan(
         start = next;
     }
     Ok(match kind {
-        ScanKind::History(_) => unreachable!("it has no answer but that"),
+        ScanKind::History(_) | ScanKind::Subtotals(_) => unreachable!("it has no answer but that"),
         ScanKind::Files(_) => Scanned::Files(Vec::new()),
         ScanKind::Sum => Gathered::Sums(sums, 0).finish(),
         ScanKind::Rows(_) => Scanned::Rows(rows),

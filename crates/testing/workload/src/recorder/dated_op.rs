@@ -2,7 +2,8 @@
 
 use tally_checker::{self as check, Act, Fact, Links, Op, Request};
 use tally_client::{
-    AccountId, Book, Client, Cluster, Day, Error, PeriodClosing, Timestamp, TransferId, When,
+    AccountId, AuditQuery, Book, Client, Cluster, Day, Error, PeriodClosing, Timestamp, TransferId,
+    When,
 };
 
 use super::{
@@ -20,7 +21,7 @@ pub enum DatedOp {
     Close(PeriodClosing),
     Balance(AccountId, Day, When),
     Statement { account: AccountId, day: Day, limit: u32, is_oldest_first: bool },
-    Audit(Day),
+    Audit { day: Day, is_by_class: bool },
 }
 
 pub(super) fn day(date: Option<Timestamp>) -> Option<u32> {
@@ -66,10 +67,16 @@ impl DatedOp {
             Self::Statement { account, day, limit, is_oldest_first } => {
                 statement((account, day), limit, is_oldest_first, client).await
             }
-            Self::Audit(day) => client
-                .audit_through(day, None)
-                .await
-                .map(|audit| vec![super::audit(When::Now, audit)]),
+            Self::Audit { day, is_by_class } => {
+                let group_by_depth = is_by_class.then_some(1);
+                let query = AuditQuery {
+                    effective_through: Some(day),
+                    group_by_depth,
+                    ..AuditQuery::default()
+                };
+                let balance = client.trial_balance(&query, |_| ()).await;
+                balance.map(|balance| vec![super::audit(When::Now, balance.audit)])
+            }
         };
         AccountOpResult { ops: seen.clone().unwrap_or_default(), result: seen.map(|_| None) }
     }

@@ -2,6 +2,7 @@ package tallydb.client;
 
 import java.math.BigInteger;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -9,6 +10,21 @@ import java.util.Map;
  *
  * @param totals by currency
  * @param digest of all history up to that time, in hex, if that was asked for
+ * @param groups the classes of a trial balance, in order of prefix, and last the accounts that have
+ *     no name
  */
 public record Audit(
-    long accounts, Map<String, BigInteger> totals, boolean balanced, Instant time, String digest) {}
+    long accounts,
+    Map<String, BigInteger> totals,
+    boolean balanced,
+    Instant time,
+    String digest,
+    List<Group> groups) {
+  /**
+   * One class of accounts in a trial balance.
+   *
+   * @param prefix null for the accounts that have no name
+   * @param totals by currency
+   */
+  public record Group(String prefix, long accounts, Map<String, BigInteger> totals) {}
+}

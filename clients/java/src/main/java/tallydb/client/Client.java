@@ -283,6 +283,7 @@ public final class Client implements AutoCloseable {
     var message = AuditRequest.newBuilder().setDigest(query.digest());
     setTime(message::setAt, query.at());
     set(message::setPrefix, query.prefix());
+    set(message::setGroupByDepth, query.groupByDepth());
     setDay(message::setEffectiveThrough, query.effectiveThrough());
     return call("Ledger/RunAudit", message, tallydb.v1.Audit.parser(), null)
         .thenApply(Messages::fromAudit);

@@ -216,10 +216,23 @@ final class Messages {
   }
 
   static Audit fromAudit(tallydb.v1.Audit it) {
+    return new Audit(
+        it.getAccounts(),
+        fromTotals(it.getTotalsMap()),
+        it.getBalanced(),
+        fromTimestamp(it.getTimestamp()),
+        orNull(it.getDigest()),
+        it.getGroupsList().stream().map(Messages::fromGroup).toList());
+  }
+
+  private static Audit.Group fromGroup(tallydb.v1.AuditGroup it) {
+    return new Audit.Group(orNull(it.getPrefix()), it.getAccounts(), fromTotals(it.getTotalsMap()));
+  }
+
+  private static Map<String, BigInteger> fromTotals(Map<String, String> decimals) {
     Map<String, BigInteger> totals = new HashMap<>();
-    it.getTotalsMap().forEach((currency, total) -> totals.put(currency, new BigInteger(total)));
-    var time = fromTimestamp(it.getTimestamp());
-    return new Audit(it.getAccounts(), totals, it.getBalanced(), time, orNull(it.getDigest()));
+    decimals.forEach((currency, total) -> totals.put(currency, new BigInteger(total)));
+    return totals;
   }
 
   private static Receipt receipt(long payer, long timestamp, String reason, long account) {

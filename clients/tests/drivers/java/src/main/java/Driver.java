@@ -55,6 +55,7 @@ public class Driver {
       boolean over,
       boolean force,
       boolean digest,
+      Integer depth,
       Instant effectiveAt,
       long seconds) {}
 
@@ -136,7 +137,7 @@ public class Driver {
             .toList();
       }
       case "changes" -> follow(client, r);
-      case "audit" -> client.queryAudit(new AuditQuery(r.at, r.prefix, day, r.digest));
+      case "audit" -> client.queryAudit(new AuditQuery(r.at, r.prefix, day, r.digest, r.depth));
       case "transfer" -> client.transfer(r.transfer);
       case "transferMany" -> {
         var sent = r.transfers.stream().map(client::transfer).toList();

@@ -1,13 +1,10 @@
-//! `tallydb statement` and `tallydb audit`.
+//! `tallydb statement`.
 
-use anyhow::ensure;
-use serde_json::json;
 use tally_client::{AccountId, Client, Cursor, Timestamp};
 use tally_server::proto;
 
 use crate::{
     accounts::missing,
-    exit::{No, in_one_history},
     output::{Output, table, time},
     remote::{Verb, parse_time},
 };
@@ -80,44 +77,5 @@ impl Verb for Statement {
         let notes = [cut, more].into_iter().flatten().collect::<String>();
         let json = proto::Statement::from(page);
         output.print(format_args!("{rows}{notes}"), json)
-    }
-}
-
-#[derive(Debug, clap::Args)]
-pub struct Audit {
-    /// As of this timestamp or RFC 3339 time [default: after every acknowledged commit]
-    #[arg(long, value_parser = parse_time)]
-    at: Option<Timestamp>,
-    /// Also hash all history up to that moment, to be checked with `tallydb digest`
-    #[arg(long)]
-    digest: bool,
-}
-
-impl Verb for Audit {
-    async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
-        let run = async {
-            let audit = client.audit(self.at).await?;
-            let mut digest = None;
-            if self.digest {
-                digest = Some(client.digest(audit.timestamp).await?.to_string());
-            }
-            Ok(proto::Audit { digest, ..audit.into() })
-        };
-        let audit =
-            if self.at.is_some() { run.await? } else { in_one_history(client, run).await? };
-        let mut rows = table(["currency", "total"]);
-        rows.add_rows(audit.totals.iter().map(|(currency, total)| [currency, total]));
-        let (accounts, at) = (audit.accounts, time(Timestamp(audit.timestamp)));
-        let tenant = tally_client::Cluster::tenant(client.cluster());
-        let verdict = match tenant {
-            Some(span) => format!("the totals are what came into accounts {span} from outside"),
-            None if audit.balanced => "balanced".into(),
-            None => "NOT BALANCED".into(),
-        };
-        let digest = audit.digest.as_ref().map(|it| format!("\nDigest: {it}")).unwrap_or_default();
-        let text = format!("{rows}\n\n{accounts} accounts as of {at}: {verdict}.{digest}");
-        output.print(text, json!(audit))?;
-        ensure!(audit.balanced || tenant.is_some(), No("the books do not sum to zero".into()));
-        Ok(())
     }
 }
