@@ -26,6 +26,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [tenants.md](tenants.md): confining a token by the keys that its requests touch
 - [composed-payments.md](composed-payments.md): references, reversals, several captures, and one outcome for many ids
 - [ordered-batches.md](ordered-batches.md): a thousand timestamps for one transaction
+- [time-zone.md](time-zone.md): a calendar that is stored once, and memos that say their own day
 - [trial-balance.md](trial-balance.md): ranges sum by account, and the caller merges names, balances and tallies
 - [one-enum-of-writes.md](one-enum-of-writes.md): a memo is read in one place, and every reader must answer for every kind
 - [sealed-export.md](sealed-export.md): an export is one whole, and goes once into an empty cluster

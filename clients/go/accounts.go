@@ -13,7 +13,7 @@ import (
 // time.Time asks for the books as they were then, to the nanosecond.
 var Now time.Time
 
-// A Day is a business day in UTC, such as "2026-12-31".
+// A Day is a business day in the ledger's time zone, such as "2026-12-31".
 type Day string
 
 // A NewAccount is an account to open, with a balance of zero.

@@ -10,7 +10,7 @@ import (
 // PlaceHold sets a transfer's debits aside until it is captured or voided, or its lifetime is over.
 // Placing a hold again does not extend it: the receipt's ExpiresAt stays as it was.
 func (c *Client) PlaceHold(ctx context.Context, hold Transfer, lifetime time.Duration) (Receipt, error) {
-	if !hold.EffectiveAt.IsZero() || hold.Force || hold.UpTo {
+	if !hold.EffectiveAt.IsZero() || hold.EffectiveDay != "" || hold.Force || hold.UpTo {
 		return Receipt{}, &Error{Code: ErrInvalid.Code, Detail: "a hold has no effective date, and is neither forced nor a sweep"}
 	}
 	held, err := toTransfer(hold)
@@ -77,10 +77,11 @@ type Capture struct {
 	NotFinal bool
 	// Whether a final capture may exceed the hold, as for a tip.
 	Over bool
-	// These three are as in a Transfer.
-	Force       bool
-	Metadata    string
-	EffectiveAt time.Time
+	// These four are as in a Transfer.
+	Force        bool
+	Metadata     string
+	EffectiveAt  time.Time
+	EffectiveDay Day
 }
 
 // CaptureHold moves money that a hold set aside.
@@ -89,21 +90,22 @@ func (c *Client) CaptureHold(ctx context.Context, capture Capture) (Receipt, err
 	if err != nil {
 		return Receipt{}, err
 	}
-	own, err := toTransfer(Transfer{Metadata: capture.Metadata, EffectiveAt: capture.EffectiveAt})
+	own, err := toTransfer(Transfer{Metadata: capture.Metadata, EffectiveAt: capture.EffectiveAt, EffectiveDay: capture.EffectiveDay})
 	if err != nil {
 		return Receipt{}, err
 	}
 	isFinal := !capture.NotFinal
 	request := &pb.CaptureHoldRequest{
-		Payer:       capture.Payer,
-		Id:          capture.Hold,
-		CaptureId:   optional(capture.ID),
-		Legs:        legs,
-		Final:       &isFinal,
-		Over:        optional(capture.Over),
-		Force:       optional(capture.Force),
-		Metadata:    own.Metadata,
-		EffectiveAt: own.EffectiveAt,
+		Payer:        capture.Payer,
+		Id:           capture.Hold,
+		CaptureId:    optional(capture.ID),
+		Legs:         legs,
+		Final:        &isFinal,
+		Over:         optional(capture.Over),
+		Force:        optional(capture.Force),
+		Metadata:     own.Metadata,
+		EffectiveAt:  own.EffectiveAt,
+		EffectiveDay: own.EffectiveDay,
 	}
 	return c.write(ctx, &pb.StreamRequest{Call: &pb.StreamRequest_CaptureHold{CaptureHold: request}})
 }

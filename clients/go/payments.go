@@ -22,6 +22,8 @@ type Transfer struct {
 	Reverses *TransferKey
 	// The business date, from 1971 on. It never changes the receipt's time.
 	EffectiveAt time.Time
+	// The same as a plain day, in place of EffectiveAt. It is read back there, as its start in the ledger's time zone.
+	EffectiveDay Day
 	// Up to eight labels, by which it can be found. They need not be unique.
 	Tags []string
 	// Whether it passes limits and freezes. That needs the role of a treasurer or an admin.
@@ -251,6 +253,14 @@ func toTransfer(transfer Transfer) (*pb.Transfer, error) {
 	}
 	if !fromOptionalTimestamp(message.EffectiveAt).Equal(transfer.EffectiveAt) {
 		return nil, &Error{Code: ErrInvalid.Code, Detail: "no timestamp can hold this time", Field: "effective_at"}
+	}
+	if day := transfer.EffectiveDay; day != "" {
+		start, err := time.Parse(time.DateOnly, string(day))
+		if err != nil || message.EffectiveAt != nil {
+			return nil, &Error{Code: ErrInvalid.Code, Detail: "must be a day such as 2026-12-31, and cannot go with EffectiveAt", Field: "effective_day"}
+		}
+		// A release that has no time zones takes the day's start in UTC.
+		message.EffectiveDay, message.EffectiveAt = optional(string(day)), toTimestamp(start)
 	}
 	return message, nil
 }

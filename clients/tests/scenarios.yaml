@@ -246,11 +246,19 @@
     - audit: {depth: 129}
       fails: {code: invalid, field: group_by_depth}
 
-- name: the books are read by business date, and a period is closed
+- name: the books are read by the days of New York, and a period is closed
   accounts: *bank-and-alice
   steps:
-    - transfer: {transfer: {id: june, legs: {$bank: -5, $alice: 5}, effectiveAt: "2026-06-30T23:00:00Z"}}
-    - transfer: {transfer: {id: july, legs: {$bank: -6, $alice: 6}, effectiveAt: "2026-07-01T00:00:00Z"}}
+    - transfer: {transfer: {id: june, legs: {$bank: -5, $alice: 5}, effectiveAt: "2026-07-01T03:00:00Z"}}
+    - transfer: {transfer: {id: july, legs: {$bank: -6, $alice: 6}, effectiveDay: "2026-07-01"}}
+    - findTransfer: {payer: $bank, id: july}
+      gives: {transfer: {effectiveAt: "2026-07-01T04:00:00Z"}}
+    - placeHold: {transfer: {id: held, legs: {$bank: -7, $alice: 7}, effectiveDay: "2026-07-01"}, lifetimeMs: 3600000}
+      fails: {code: invalid}
+    - placeHold: {transfer: {id: held, legs: {$bank: -7, $alice: 7}}, lifetimeMs: 3600000}
+    - captureHold: {payer: $bank, hold: held, id: winter, effectiveDay: "2026-12-31"}
+    - findTransfer: {payer: $bank, id: winter}
+      gives: {transfer: {effectiveAt: "2026-12-31T05:00:00Z"}}
     - account: {account: $alice, day: "2026-06-30"}
       gives: {balance: 5}
     - balances: {accounts: [$alice], day: "2026-06-30"}

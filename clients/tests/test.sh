@@ -7,4 +7,4 @@ cd "$(dirname "$0")/../.."
 needs clients/tests/requirements.txt
 # Python's gRPC would log each handshake that a scenario means to fail.
 export GRPC_VERBOSITY=error
-LAB_FLAGS=--secure exec scripts/with-lab.sh "$venv/bin/python" -B clients/tests/run.py "$@"
+LAB_FLAGS='--secure --day-zone America/New_York' exec scripts/with-lab.sh "$venv/bin/python" -B clients/tests/run.py "$@"

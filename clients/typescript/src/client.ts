@@ -17,7 +17,7 @@ import {
   fromRecordedTransfer,
   fromResult,
   timestamped,
-  toExactTimestamp,
+  toDateFields,
   toHold,
   toLifetime,
   toNewAccount,
@@ -380,7 +380,7 @@ export class Client {
       over: optional(flag, options?.over, "over"),
       force: optional(flag, options?.force, "force"),
       metadata: optional(text, options?.metadata, "metadata"),
-      effectiveAt: toExactTimestamp(options?.effectiveAt),
+      ...toDateFields(options?.effectiveAt),
     };
     const names = ["id", "legs", "final", "over", "force", "metadata", "effectiveAt"] as const;
     return fromReceipt((await this.#ask("write", { captureHold }, options, names)).receipt);

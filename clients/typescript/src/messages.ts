@@ -66,6 +66,22 @@ export function toExactTimestamp(moment: Moment | undefined): bigint | undefined
   return BigInt(moment.getTime()) * NANOS_PER_MS;
 }
 
+/** A business date is a moment, or a plain day such as "2026-12-31". */
+export function toDateFields(
+  date: Moment | string | undefined,
+): Pick<pb.Transfer, "effectiveAt" | "effectiveDay"> {
+  if (typeof date !== "string") return { effectiveAt: toExactTimestamp(date) };
+  // A release that has no time zones takes the day's start in UTC.
+  const start = new Date(`${date}T00:00:00Z`);
+  if (Number.isNaN(start.getTime()) || start.toISOString().slice(0, 10) !== date)
+    throw new TallyError(
+      "invalid",
+      "effectiveAt: as a string, it must be a day such as 2026-12-31",
+      "effectiveAt",
+    );
+  return { effectiveAt: toExactTimestamp(start), effectiveDay: date };
+}
+
 function toDate(timestamp: bigint): Date {
   return new Date(Number((timestamp + NANOS_PER_MS - 1n) / NANOS_PER_MS));
 }
@@ -131,7 +147,7 @@ export function toTransfer(transfer: NewTransfer): pb.Transfer {
     metadata: optional(text, metadata, "metadata"),
     reference: optional(text, reference, "reference"),
     reverses: optional(toKey, reverses, "reverses"),
-    effectiveAt: toExactTimestamp(effectiveAt),
+    ...toDateFields(effectiveAt),
     tags: Array.from(list(tags ?? [], "tags"), (tag) => text(tag, "tags")),
     force: optional(flag, force, "force"),
     upTo: optional(flag, upTo, "upTo"),

@@ -36,7 +36,7 @@ export interface ReadOptions extends CallOptions {
 }
 
 export interface DatedOptions {
-  /** Counts only the transfers that are dated up to this day in UTC, such as "2026-12-31". */
+  /** Counts only the transfers that are dated up to this day in the ledger's time zone, such as "2026-12-31". */
   effectiveThrough?: string;
 }
 
@@ -99,7 +99,7 @@ export interface CaptureOptions extends CallOptions {
   /** These three are as in a transfer. */
   force?: boolean;
   metadata?: string;
-  effectiveAt?: Date;
+  effectiveAt?: Date | string;
 }
 
 export interface Timestamped {
@@ -155,7 +155,10 @@ export interface Transfer<L extends LegByNumberOrName = Leg> extends Details {
 }
 
 /** A transfer as it is sent. */
-export type NewTransfer = Transfer<LegByNumberOrName>;
+export type NewTransfer = Omit<Transfer<LegByNumberOrName>, "effectiveAt"> & {
+  /** The business date may be a plain day, such as "2026-12-31". That is read back as its start in the ledger's time zone. */
+  effectiveAt?: Date | string;
+};
 
 /** Why a write was declined. A later release may add more. */
 export type Reason =

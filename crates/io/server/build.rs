@@ -77,6 +77,11 @@ fn describe(mut builder: Builder, message: &DescriptorProto) -> Builder {
             .message_attribute(&name, r#"#[serde(try_from = "crate::http::json::LegFields")]"#)
             .field_attribute(format!("{name}.account"), "#[serde(default)]");
     }
+    if message.name() == "Transfer" {
+        // In JSON, its `effective_at` may be a plain day.
+        let fields = r#"#[serde(from = "crate::http::json::TransferFields")]"#;
+        builder = builder.message_attribute(&name, fields);
+    }
     for field in &message.field {
         let attributes = match (message.name(), field.name()) {
             // It is null for the accounts that have no name.

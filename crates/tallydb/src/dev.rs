@@ -16,6 +16,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde_json::json;
+use tally_client::Calendar;
 use tally_clock::{Reference, Source, TimeServer};
 use tally_server::{ClusterDescription, Config, Seed};
 use tally_types::NodeId;
@@ -24,6 +25,8 @@ use tally_types::NodeId;
 const DATA: &str = "dev-node";
 /// The file in the data dir that has the cluster's name.
 const NAME: &str = "cluster";
+/// The one that has the time zone that it was founded with.
+const ZONE: &str = "day-zone";
 const USUAL_PG: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 7432);
 
 #[derive(Debug, clap::Args)]
@@ -34,6 +37,9 @@ pub struct Args {
     // 0.6 s, and a resumed one 1.5 s. Turn it on to keep your data. See journal/the-way-in.md.
     #[arg(long, value_parser = tally_server::place::path)]
     dir: Option<PathBuf>,
+    /// The time zone in which the ledger counts its days, for good, such as America/New_York [default: UTC]
+    #[arg(long, value_name = "ZONE", value_parser = tally_server::calendar_of)]
+    day_zone: Option<Calendar>,
     /// Where to serve HTTP; port 0 picks a free one. With this flag, the other ports are free ones
     /// unless they are given too [default: 127.0.0.1:7402]
     #[arg(long, value_name = "ADDRESS")]
@@ -66,7 +72,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     let mut config = args.config(data_dir, start_time_server()?)?;
     if is_new {
-        found(&dir, &config)?;
+        found(&dir, &args.day_zone.clone().unwrap_or_default(), &config)?;
+    }
+    if let Some(wanted) = &args.day_zone {
+        let zone = zone_in(&config.data_dir)?;
+        ensure!(
+            zone == wanted.zone(),
+            "these books were founded with days in {zone}, and that cannot change"
+        );
     }
     config.cluster = name_in(&config.data_dir)?;
     let announced = config.clone();
@@ -79,7 +92,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// Founds the cluster in another directory, so that a data dir which exists is a whole one.
-fn found(dir: &Path, config: &Config) -> anyhow::Result<()> {
+fn found(dir: &Path, calendar: &Calendar, config: &Config) -> anyhow::Result<()> {
     let lock = fs::File::open(dir)?;
     lock.lock()?;
     if config.data_dir.try_exists()? {
@@ -89,16 +102,27 @@ fn found(dir: &Path, config: &Config) -> anyhow::Result<()> {
     if draft.try_exists()? {
         fs::remove_dir_all(&draft)?;
     }
-    let name = tally_server::init("dev", Config { data_dir: draft.clone(), ..config.clone() })?;
-    fs::write(draft.join(NAME), name)?;
-    fs::File::open(draft.join(NAME))?.sync_all()?;
+    let name =
+        tally_server::init("dev", calendar, Config { data_dir: draft.clone(), ..config.clone() })?;
+    for (file, text) in [(NAME, &name[..]), (ZONE, calendar.zone())] {
+        fs::write(draft.join(file), text)?;
+        fs::File::open(draft.join(file))?.sync_all()?;
+    }
     Ok(fs::rename(draft, &config.data_dir)?)
 }
 
 fn name_in(data_dir: &Path) -> io::Result<String> {
-    match fs::read_to_string(data_dir.join(NAME)) {
-        // Release 0.1.0 gave every such cluster one name.
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok("dev".into()),
+    // Release 0.1.0 gave every such cluster one name.
+    read_or(&data_dir.join(NAME), "dev")
+}
+
+fn zone_in(data_dir: &Path) -> io::Result<String> {
+    read_or(&data_dir.join(ZONE), "UTC")
+}
+
+fn read_or(path: &Path, default: &str) -> io::Result<String> {
+    match fs::read_to_string(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(default.into()),
         result => result,
     }
 }

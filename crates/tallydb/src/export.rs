@@ -49,7 +49,8 @@ impl Verb for Export {
         }
 
         let (mut out, mut text) = (SealedOutput::default(), Vec::new());
-        Added::Export { history: history.clone() }.write_line(&mut text);
+        let calendar = (*until_answered(async || client.calendar().await).await?).clone();
+        Added::Export { history: history.clone(), calendar }.write_line(&mut text);
         out.print(&text)?;
         loop {
             let page =

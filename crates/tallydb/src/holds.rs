@@ -91,9 +91,9 @@ struct CaptureArgs {
     /// Text to keep with it [default: the hold's]
     #[arg(long)]
     metadata: Option<String>,
-    /// The business date, such as 2026-12-31
+    /// The business date: a day in the ledger's time zone, such as 2026-12-31, or an RFC 3339 time
     #[arg(long, value_parser = parse_date)]
-    effective_at: Option<Timestamp>,
+    effective_at: Option<tally_client::BusinessDate>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -180,7 +180,8 @@ async fn capture(client: &Client, args: CaptureArgs, output: Output) -> anyhow::
     let listed = if legs.is_empty() { Portion::Whole } else { Portion::Legs(legs) };
     let portion = args.amount.map_or(listed, Portion::Amount);
     let capture = Capture::new(capture_id.clone(), !args.keep_rest)?;
-    let options = CaptureOptions { over, force, metadata, effective_at };
+    let options = CaptureOptions { over, force, metadata, ..CaptureOptions::default() }
+        .with_date(effective_at);
     let receipt = client.capture_with(AccountId(payer), &id, capture, &portion, options).await?;
     let receipt = Receipt::new("captured", receipt);
     match capture_id {

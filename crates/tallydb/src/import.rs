@@ -73,10 +73,15 @@ impl Verb for Import {
             sealed::refuse_while_unfinished(client).await?;
             client.clone()
         };
+        file.calendar = match &export {
+            Some((_, calendar)) => calendar.clone().into(),
+            None => with_retries(|| client.calendar()).await?,
+        };
         let clock = Clock::read(client).await?;
         let survey = survey(client, clock, &mut file, export.is_some()).await?;
         ensure!(!file.has_changed()?, FILE_CHANGED);
-        if let Some(export) = export {
+        if let Some((export, calendar)) = export {
+            sealed::adopt(client, &calendar).await?;
             if let Some(row) = sealed::begin(client, &export).await? {
                 clock.pass(survey.not_before).await;
                 replay(client, &mut file, &survey).await?;

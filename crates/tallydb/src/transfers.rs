@@ -26,9 +26,9 @@ enum TransferCommand {
     Send {
         #[command(flatten)]
         transfer: TransferArgs,
-        /// The business date, such as 2026-12-31
+        /// The business date: a day in the ledger's time zone, such as 2026-12-31, or an RFC 3339 time
         #[arg(long, value_parser = parse_date)]
-        effective_at: Option<Timestamp>,
+        effective_at: Option<tally_client::BusinessDate>,
         /// Pass credit limits and freezes. It needs a treasurer's or an admin's token
         #[arg(long)]
         force: bool,
@@ -104,7 +104,7 @@ impl Verb for Transfers {
             TransferCommand::Send { transfer, effective_at, force, up_to } => {
                 let mut transfer = transfer.build(client).await?;
                 if let Some(date) = effective_at {
-                    transfer = transfer.with_effective_at(date)?;
+                    transfer = transfer.with_date(date)?;
                 }
                 if force {
                     transfer = transfer.forced()?;

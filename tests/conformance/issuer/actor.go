@@ -16,7 +16,9 @@ type actor struct {
 	circle int
 }
 
-func (s *Issuer) nthDay(n int64) Day { return dayOf(s.firstDay.AddDate(0, 0, int(n)).UnixNano()) }
+func (s *Issuer) nthDay(n int64) Day {
+	return dayOf(s.firstDay.AddDate(0, 0, int(n)).UnixNano(), time.UTC)
+}
 
 func circleTag(circle int) string { return fmt.Sprint("circle ", circle) }
 
@@ -61,6 +63,9 @@ func (a actor) submit(r ...*Write) Op {
 	for i, w := range r {
 		if w.ID == "" {
 			w.ID = fmt.Sprint("i", a.serial.Add(1))
+		}
+		if a.oneIn(2) {
+			w.DatedAt = w.Day.start(a.Zone)
 		}
 		if i > 0 {
 			w.Follows = r[i-1].ID

@@ -2,6 +2,7 @@ package issuer
 
 import (
 	"fmt"
+	"time"
 
 	"tallydb/conformance/api"
 	"tallydb/conformance/check"
@@ -135,6 +136,7 @@ type books struct {
 	accounts      map[uint64]*account
 	holds         map[string]*hold
 	originals     map[string]*original
+	zone          *time.Location
 	closedThrough Day
 	tagged        map[string][]Item // these three are oldest first
 	feed          []Item
@@ -210,7 +212,7 @@ func (b *books) obstacles(f *fate) map[obstacle]bool {
 	if f.Verb != ClosePeriod && f.Day != "" && f.Day <= b.closedThrough {
 		reasons[obstacle{reason: "period_closed"}] = true
 	}
-	if f.Verb == ClosePeriod && f.Day >= dayOf(f.Timestamp) {
+	if f.Verb == ClosePeriod && f.Day >= dayOf(f.Timestamp, b.zone) {
 		reasons[obstacle{reason: "a day that has not ended"}] = true
 	}
 	if h := b.holds[f.Hold]; h != nil {
@@ -340,13 +342,13 @@ func (b *books) apply(f *fate, amounts sums, expiresAt int64) {
 
 // post books a transfer on its business date, or else on the day of its commit.
 func (b *books) post(f *fate, transfer Item) {
-	transfer.Kind, transfer.EffectiveAt, transfer.Force = "transfer", f.Day.start(), f.Force
+	transfer.Kind, transfer.EffectiveAt, transfer.Force = "transfer", f.Day.start(b.zone), f.Force
 	if o := b.originalOf(f); o != nil {
 		o.left -= sumsOf(transfer.Legs).size()
 	}
 	day := f.Day
 	if day == "" {
-		day = dayOf(f.Timestamp)
+		day = dayOf(f.Timestamp, b.zone)
 	}
 	for _, leg := range transfer.Legs {
 		a := b.account(leg.Account)

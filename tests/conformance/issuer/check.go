@@ -57,8 +57,8 @@ func findFates(ops []Op, found *check.Violations) map[string]*fate {
 }
 
 // Check judges a history in which no write is still in doubt. It leaves real time to check.Order.
-func Check(ops []Op) (check.Violations, []check.Moment) {
-	b := &books{accounts: map[uint64]*account{}, holds: map[string]*hold{}, originals: map[string]*original{}, tagged: map[string][]Item{}}
+func Check(ops []Op, zone *time.Location) (check.Violations, []check.Moment) {
+	b := &books{zone: zone, accounts: map[uint64]*account{}, holds: map[string]*hold{}, originals: map[string]*original{}, tagged: map[string][]Item{}}
 	type event struct {
 		at    int64
 		rank  int // at one timestamp: what took effect, then declines and reads

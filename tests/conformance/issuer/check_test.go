@@ -21,7 +21,7 @@ func (s *story) add(name string, op Op) int64 {
 	began := time.Duration(2 * len(s.ops))
 	op.Attempt = history.Attempt{Call: began, Return: began + 1, Result: history.Answered}
 	s.ops, s.named[name] = append(s.ops, &op), &op
-	return Day("2027-01-01").start() + int64(len(s.ops))*tick
+	return Day("2027-01-01").start(time.UTC) + int64(len(s.ops))*tick
 }
 
 func (s *story) write(status string, w Write) *Receipt {
@@ -40,7 +40,7 @@ func newStory() *story {
 	s, alice, shop := &story{named: map[string]*Op{}}, member(0, 0), member(1, 0)
 	tagged := func(id string, day Day) Item {
 		w := Write{Verb: Pay, ID: id, Legs: between(bank, alice, 50), Day: day, Tags: []string{"t"}}
-		return Item{Timestamp: s.write("committed", w).Timestamp, Kind: "transfer", ID: id, Legs: w.Legs, EffectiveAt: day.start(), Tags: w.Tags}
+		return Item{Timestamp: s.write("committed", w).Timestamp, Kind: "transfer", ID: id, Legs: w.Legs, EffectiveAt: day.start(time.UTC), Tags: w.Tags}
 	}
 	first, second := tagged("first", "2020-01-01"), tagged("second", "2020-01-03")
 	s.named["second"].Write.Follows = "first"
@@ -76,7 +76,7 @@ func (s *story) judge() check.Violations {
 	for _, op := range s.ops {
 		ops = append(ops, *op)
 	}
-	found, moments := Check(ops)
+	found, moments := Check(ops, time.UTC)
 	return append(found, check.Order(moments, nil)...)
 }
 
@@ -108,7 +108,7 @@ func TestPlantedAnomalies(t *testing.T) {
 		"a closing that leaves a cent":      {check.Sweeps, "close", func(op *Op) { op.Receipt.Amount-- }},
 		"a commit in a closed period":       {check.Periods, "late", func(op *Op) { op.Receipt.Status, op.Receipt.Reason = "committed", "" }},
 		"an open day that is called closed": {check.Periods, "late", func(op *Op) { op.Write.Day = "2020-01-03" }},
-		"a day that is closed too soon":     {check.Periods, "period", func(op *Op) { op.Write.Day = dayOf(op.Receipt.Timestamp) }},
+		"a day that is closed too soon":     {check.Periods, "period", func(op *Op) { op.Write.Day = dayOf(op.Receipt.Timestamp, time.UTC) }},
 		"a later day in a dated balance":    {check.Periods, "dated", func(op *Op) { op.View.Balance = 100 }},
 		"a dated statement with a gap":      {check.Statements, "statement", func(op *Op) { op.View.Items = nil }},
 		"a wrong total of a prefix":         {check.Audits, "prefix", func(op *Op) { op.View.Totals["USD"] = "50" }},

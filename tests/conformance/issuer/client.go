@@ -50,7 +50,11 @@ func (w Write) fields(more body) body {
 	case Hold, Adjust:
 		fields["expires_in_ms"] = w.Value
 	case Pay, Capture:
-		fields["effective_at"] = fmt.Sprint(w.Day.start())
+		if w.DatedAt != 0 {
+			fields["effective_at"] = fmt.Sprint(w.DatedAt)
+		} else {
+			fields["effective_day"] = w.Day
+		}
 	case ClosePeriod:
 		fields["through"] = w.Day
 	}

@@ -56,6 +56,7 @@ type Issuer struct {
 
 	lab      *lab.Lab
 	load     *load.Load
+	Zone     *time.Location // in which the ledger counts its days
 	firstDay time.Time
 	requests history.Log[request]
 	doubtful chan request
@@ -68,8 +69,8 @@ type Issuer struct {
 }
 
 // New takes the first business date. Periods are closed from there on, as far as their days have ended.
-func New(cluster *lab.Lab, l *load.Load, firstDay time.Time) *Issuer {
-	return &Issuer{firstDay: firstDay.UTC(), lab: cluster, load: l, doubtful: make(chan request, 256)}
+func New(cluster *lab.Lab, l *load.Load, zone *time.Location, firstDay time.Time) *Issuer {
+	return &Issuer{Zone: zone, firstDay: firstDay.UTC(), lab: cluster, load: l, doubtful: make(chan request, 256)}
 }
 
 // Open opens the accounts, which the load has yet to count.

@@ -34,11 +34,13 @@ type Day string
 
 const dayLayout = "2006-01-02"
 
-func dayOf(timestamp int64) Day { return Day(time.Unix(0, timestamp).UTC().Format(dayLayout)) }
+func dayOf(timestamp int64, zone *time.Location) Day {
+	return Day(time.Unix(0, timestamp).In(zone).Format(dayLayout))
+}
 
 // start is the day's first nanosecond, or zero for no day.
-func (d Day) start() int64 {
-	if parsed, err := time.Parse(dayLayout, string(d)); err == nil {
+func (d Day) start(zone *time.Location) int64 {
+	if parsed, err := time.ParseInLocation(dayLayout, string(d), zone); err == nil {
 		return parsed.UnixNano()
 	}
 	return 0
@@ -55,6 +57,7 @@ type Write struct {
 	Reverses *api.Identity `json:",omitempty"` // a transfer of two legs
 	SweepTo  uint64        `json:",omitempty"`
 	Day      Day           `json:",omitempty"`
+	DatedAt  int64         `json:",omitempty"` // the start of its day, if that is sent in the day's place
 	Tags     []string      `json:",omitempty"`
 	Follows  string        `json:",omitempty"` // the one before it in an ordered batch
 	Force    bool          `json:",omitempty"`

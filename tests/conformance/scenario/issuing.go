@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"time"
+	_ "time/tzdata"
 
 	"tallydb/conformance/check"
 	"tallydb/conformance/history"
@@ -17,12 +18,21 @@ import (
 type Issuing struct {
 	Scenario
 	found    func(*run)
-	pastDays int        // how many there are to close
-	sequel   func(*run) // once the load has stopped
+	pastDays int            // how many there are to close
+	sequel   func(*run)     // once the load has stopped
+	zone     *time.Location // that the ledger is founded with
 }
 
 func issue(name string, nodes int, faults ...fault) Issuing {
-	return Issuing{Scenario{name, nodes, faults}, plain(nodes), 2000, (*run).restoreBackups}
+	return Issuing{Scenario{name, nodes, faults}, plain(nodes), 2000, (*run).restoreBackups, time.UTC}
+}
+
+var newYork, sydney = zoneNamed("America/New_York"), zoneNamed("Australia/Sydney")
+
+func zoneNamed(name string) *time.Location {
+	zone, err := time.LoadLocation(name)
+	lab.Must(err)
+	return zone
 }
 
 var WithIssuer = []Issuing{
@@ -33,9 +43,11 @@ var WithIssuer = []Issuing{
 	issue("issuer-lying-clock", 5, excused(lied(repeated(4, dealLeases))), excused(blackoutOnFastClocks)),
 	issue("issuer-recover", 5, relabel(0), relabel(2)),
 	issue("issuer-restore", 5, backUpDuring(atIssuer(killOne)), following(storm), backUpInFits),
-	{Scenario{"issuer-archive", 5, []fault{aged(killAll), aged(atIssuer(emptyOne)), aged(backUpDuring(killLeader))}}, withArchive, 2000, (*run).restoreBackups},
-	{Scenario{"issuer-midnight", 5, []fault{midnight}}, plain(5), 3, func(*run) {}},
-	{Scenario{"issuer-export", 5, []fault{digested(skewed(storm)), digested(atIssuer(emptyOne))}}, plain(5), 2000, importElsewhere},
+	{Scenario{"issuer-archive", 5, []fault{aged(killAll), aged(atIssuer(emptyOne)), aged(backUpDuring(killLeader))}}, withArchive, 2000, (*run).restoreBackups, time.UTC},
+	{Scenario{"issuer-midnight", 5, []fault{midnight(time.UTC)}}, plain(5), 3, func(*run) {}, time.UTC},
+	{Scenario{"issuer-local-midnight", 5, []fault{midnight(newYork)}}, plain(5, "--day-zone", newYork), 3, func(*run) {}, newYork},
+	{Scenario{"issuer-zone", 5, []fault{backUpDuring(atIssuer(killOne)), relabel(2)}}, plain(5, "--day-zone", sydney), 2000, (*run).restoreBackups, sydney},
+	{Scenario{"issuer-export", 5, []fault{digested(skewed(storm)), digested(atIssuer(emptyOne))}}, plain(5), 2000, importElsewhere, time.UTC},
 }
 
 type issuing struct {
@@ -46,7 +58,7 @@ type issuing struct {
 
 func (s Issuing) Run(cluster *lab.Lab, seed int64, duration time.Duration) check.Violations {
 	r := newRun(cluster, seed, load.New(cluster, seed, 0))
-	clients := issuing{issuer.New(cluster, r.load, time.Now().AddDate(0, 0, -s.pastDays)), names.New(cluster, r.load), s.sequel}
+	clients := issuing{issuer.New(cluster, r.load, s.zone, time.Now().AddDate(0, 0, -s.pastDays)), names.New(cluster, r.load), s.sequel}
 	r.others = clients
 	return s.play(r, duration, func() {
 		s.found(r)
@@ -90,15 +102,18 @@ func excused(inner fault) fault {
 }
 
 // midnight sets every clock forward, for good, to just before the end of its day. A leader dies about then.
-func midnight(r *run) {
-	const lead = 12 * time.Second
-	defer r.load.ClocksLie(r.everyNode()...)()
-	now := time.Unix(0, r.load.AwaitAnswer(1, r.load.Witness(1)).Receipt.Timestamp)
-	next := now.Add(2 * lead).Truncate(24 * time.Hour).Add(24 * time.Hour)
-	r.command("clock", skewFlag(time.Until(next.Add(-lead))))
-	time.Sleep(lead - time.Duration(r.Intn(1000))*time.Millisecond)
-	atIssuer(killOne)(r)
-	r.sleep(4000, 4000)
+func midnight(zone *time.Location) fault {
+	return func(r *run) {
+		const lead = 12 * time.Second
+		defer r.load.ClocksLie(r.everyNode()...)()
+		now := time.Unix(0, r.load.AwaitAnswer(1, r.load.Witness(1)).Receipt.Timestamp)
+		year, month, day := now.Add(2 * lead).In(zone).Date()
+		next := time.Date(year, month, day+1, 0, 0, 0, 0, zone)
+		r.command("clock", skewFlag(time.Until(next.Add(-lead))))
+		time.Sleep(lead - time.Duration(r.Intn(1000))*time.Millisecond)
+		atIssuer(killOne)(r)
+		r.sleep(4000, 4000)
+	}
 }
 
 func (c issuing) burst(node int) {
@@ -118,7 +133,7 @@ func (c issuing) readRestored(cluster *lab.Lab, at int64) {
 }
 
 func (c issuing) judge(r *run, ops []history.Op) {
-	found, moments := issuer.Check(c.issuer.Log.Ops())
+	found, moments := issuer.Check(c.issuer.Log.Ops(), c.issuer.Zone)
 	r.found = append(append(r.found, found...), names.Check(c.names.Log.Ops())...)
 	r.found = append(r.found, check.Order(append(moments, r.backupMoments()...), ops)...)
 	counts, total := c.count()

@@ -4,7 +4,7 @@ import asyncio
 from collections import deque
 from collections.abc import AsyncIterator, Iterable, Sequence
 from contextlib import suppress
-from datetime import date, datetime, timedelta
+from datetime import date, timedelta
 from functools import partial
 from typing import Any, Self, TypeVar
 
@@ -185,7 +185,7 @@ class AsyncClient(BaseClient):
         over: bool = False,
         force: bool = False,
         metadata: str | None = None,
-        effective_at: datetime | None = None,
+        effective_at: date | None = None,
     ) -> Receipt:
         return await self._run(
             calls.capture_hold(payer, hold, id, legs, final, metadata, effective_at, over=over, force=force)

@@ -5,13 +5,12 @@ import itertools
 import time
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
-from datetime import date, datetime, timedelta
+from datetime import date, timedelta
 from typing import Any, Generic, ParamSpec, TypeVar
 
 from ._errors import ClockUncertain, Error, Invalid, TooLarge
 from ._messages import (
     to_timestamp,
-    to_exact_timestamp,
     to_integer,
     to_optional_integer,
     to_text,
@@ -27,6 +26,7 @@ from ._messages import (
     from_hold,
     from_hold_receipt,
     decode_receipt,
+    to_business_date,
     to_day,
     from_account,
     from_transfer,
@@ -402,7 +402,7 @@ def capture_hold(
     legs: Sequence[Leg],
     final: bool,
     metadata: str | None = None,
-    effective_at: datetime | None = None,
+    effective_at: date | None = None,
     **flags: bool,
 ) -> Call[Receipt]:
     request = dict(
@@ -412,7 +412,7 @@ def capture_hold(
         final=to_flag(final),
         legs=to_optional_legs(legs),
         metadata=metadata,
-        effective_at=to_exact_timestamp(effective_at),
+        **to_business_date(effective_at),
         **{name: to_flag(value) for name, value in flags.items()},
     )
     return _write(decode_receipt, capture_hold=request)

@@ -3,7 +3,7 @@
 import queue
 import time
 from collections.abc import Iterable, Iterator, Sequence
-from datetime import date, datetime, timedelta
+from datetime import date, timedelta
 from typing import Any, Self, TypeVar
 
 from . import _calls as calls
@@ -253,7 +253,7 @@ class Client(BaseClient):
         over: bool = False,
         force: bool = False,
         metadata: str | None = None,
-        effective_at: datetime | None = None,
+        effective_at: date | None = None,
     ) -> Receipt:
         """Moves all that is left of a hold, or only these legs.
 

@@ -59,6 +59,14 @@ def to_day(day: date | None) -> str | None:
     return day.isoformat()
 
 
+def to_business_date(given: date | None) -> dict[str, int | str | None]:
+    if isinstance(given, datetime) or not isinstance(given, date):
+        return {"effective_at": to_exact_timestamp(given)}
+    # A release that has no time zones takes the day's start in UTC.
+    start = EPOCH + (given - EPOCH.date())
+    return {"effective_at": to_exact_timestamp(start), "effective_day": to_day(given)}
+
+
 def _business_date(timestamp: int) -> datetime:
     """Rounds down, since the last moment of a day must stay in that day."""
     return EPOCH + timedelta(microseconds=timestamp // 1000)
@@ -150,7 +158,7 @@ def to_transfer(transfer: Transfer) -> dict[str, Any]:
         "reverses": None
         if original is None
         else {"payer": to_integer(original.payer), "id": to_text(original.id)},
-        "effective_at": to_exact_timestamp(transfer.effective_at),
+        **to_business_date(transfer.effective_at),
         "tags": list(transfer.tags),
         "force": to_flag(transfer.force) or None,
         "up_to": to_flag(transfer.up_to) or None,

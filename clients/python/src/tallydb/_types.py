@@ -80,8 +80,11 @@ class Transfer:
     """Such as an order's number. It is unique in the whole ledger, and finds the transfer."""
     reverses: TransferKey | None = None
     """The transfer that this one refunds. All its reversals together can never exceed it."""
-    effective_at: datetime | None = None
-    """The business date, from 1971 on and with a time zone. It never changes the timestamp."""
+    effective_at: date | None = None
+    """The business date, from 1971 on. It never changes the timestamp.
+
+    Give a datetime with a time zone, or a plain date. That comes back as its start in the ledger's zone.
+    """
     tags: Sequence[str] = ()
     """Up to eight labels, by which it can be found. They need not be unique."""
     force: bool = False

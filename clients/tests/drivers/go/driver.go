@@ -44,7 +44,7 @@ type request struct {
 	Legs                                             []tallydb.Leg
 	Pairs                                            [][2]uint64
 	Name, Prefix, Label, Metadata, Cursor            string
-	Day                                              tallydb.Day
+	Day, EffectiveDay                                tallydb.Day
 	Depth                                            uint32
 	CreditLimit                                      int64
 	SweepTo                                          *uint64
@@ -166,6 +166,7 @@ func run(r request) (any, error) {
 		notFinal := r.Final != nil && !*r.Final
 		capture := tallydb.Capture{Payer: r.Payer, Hold: r.Hold, ID: r.ID, Legs: r.Legs, NotFinal: notFinal}
 		capture.Over, capture.Force, capture.Metadata, capture.EffectiveAt = r.Over, r.Force, r.Metadata, r.EffectiveAt
+		capture.EffectiveDay = r.EffectiveDay
 		return client.CaptureHold(ctx, capture)
 	case "voidHold":
 		return client.VoidHold(ctx, r.Payer, r.Hold)

@@ -25,6 +25,11 @@ def moment(value):
     return datetime.fromisoformat(value) if isinstance(value, str) else value
 
 
+def business_date(fields: dict[str, str]) -> date | None:
+    day = fields.get("effectiveDay")
+    return date.fromisoformat(day) if day else moment(fields.get("effectiveAt"))
+
+
 def legs(values):
     return [Leg.named(**value) if "name" in value else Leg(**value) for value in values]
 
@@ -40,7 +45,7 @@ def transfer(value):
         metadata=value.get("metadata"),
         reference=value.get("reference"),
         reverses=TransferKey(**value["reverses"]) if "reverses" in value else None,
-        effective_at=moment(value.get("effectiveAt")),
+        effective_at=business_date(value),
         tags=value.get("tags", ()),
         force=value.get("force", False),
         up_to=value.get("upTo", False),
@@ -149,7 +154,7 @@ def start(r):
             return client.adjust_hold(r["payer"], r["hold"], r["id"], lifetime=lifetime, **legs_if_given(r))
         case "captureHold":
             options = {key: r[key] for key in ("id", "final", "over", "force", "metadata") if key in r}
-            options["effective_at"] = moment(r.get("effectiveAt"))
+            options["effective_at"] = business_date(r)
             return client.capture_hold(r["payer"], r["hold"], **legs_if_given(r), **options)
         case "voidHold":
             return client.void_hold(r["payer"], r["hold"])

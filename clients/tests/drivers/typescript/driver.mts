@@ -11,7 +11,8 @@ function moment(value: bigint | string | undefined): Moment | undefined {
 }
 
 function transfer(value: any): Transfer {
-  return { ...value, effectiveAt: moment(value.effectiveAt) };
+  const { effectiveDay, ...fields } = value;
+  return { ...fields, effectiveAt: effectiveDay ?? moment(value.effectiveAt) };
 }
 
 async function collect<T>(items: AsyncIterable<T>): Promise<T[]> {

@@ -7,8 +7,8 @@ use tally_types::{
 };
 
 use crate::{
-    AtomicBatch, Invalid, MAX_ENTRIES, MAX_ID_BYTES, NewAccount, Sequence, Transfer, TransferId,
-    actions, batch,
+    AtomicBatch, Calendar, Invalid, MAX_ENTRIES, MAX_ID_BYTES, NewAccount, Sequence, Transfer,
+    TransferId, actions, batch,
     imported::{self, Origin},
     keys,
     memo::TransferMemo,
@@ -73,13 +73,16 @@ fn admit_data(request: &DataRequest) -> Result<(), Invalid> {
         DataRequest::Write(op) if op.key == keys::origin() => {
             require(Origin::admits(op), "op", "neither begins nor finishes an import")
         }
+        DataRequest::Write(op) if op.key == keys::calendar() => {
+            require(Calendar::adopted_by(op).is_some(), "op", "does not give the books a calendar")
+        }
         DataRequest::Write(op) => require(is_opening(op), "op", "does not open an account"),
         DataRequest::Find(key) => {
             require(keys::parse_record(key).is_some(), "key", "does not name a record")
         }
         DataRequest::Read { key, .. } if is_about_account(key) => Ok(()),
         DataRequest::Read { key, .. } if keys::is_of_all_dates(key) => Ok(()),
-        DataRequest::Read { key, .. } if *key == keys::origin() => Ok(()),
+        DataRequest::Read { key, .. } if [keys::origin(), keys::calendar()].contains(key) => Ok(()),
         DataRequest::Read { key, .. } => admit_row(key),
         DataRequest::History { key, limit, .. } | DataRequest::HistoryAfter { key, limit, .. } => {
             // A statement looks one entry ahead, to learn whether there is another page.

@@ -6,6 +6,7 @@
 //! entries, and nothing that reads those needs to know of batches.
 
 use std::{
+    borrow::Cow,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
@@ -16,7 +17,8 @@ use tally_types::{
 };
 
 use crate::{
-    Difference, Error, Invalid, MAX_ID_BYTES, MAX_LEGS, Receipt, Status, Tagged, Transfer, keys,
+    Calendar, Difference, Error, Invalid, MAX_ID_BYTES, MAX_LEGS, Receipt, Status, Tagged,
+    Transfer, keys,
     memo::{self, Membership, TransferMemo},
     transfer::rows::{Part, by_row, join},
 };
@@ -91,6 +93,20 @@ impl AtomicBatch {
         clash(&batch.transfers).map_or(Ok(batch), Err)
     }
 
+    /// The same batch as it must be sent to books that have this `calendar`.
+    pub fn placed_in(&self, calendar: &Calendar) -> Result<Cow<'_, Self>, Invalid> {
+        let placed = self.transfers.iter().enumerate().map(|(place, transfer)| {
+            transfer
+                .placed_in(calendar)
+                .map_err(|it| Invalid::new(format!("transfers[{place}].{}", it.field), it.problem))
+        });
+        let placed = placed.collect::<Result<Vec<_>, _>>()?;
+        if placed.iter().all(|transfer| matches!(transfer, Cow::Borrowed(_))) {
+            return Ok(Cow::Borrowed(self));
+        }
+        Self::new(placed.into_iter().map(Cow::into_owned).collect()).map(Cow::Owned)
+    }
+
     /// Its transfers, in order.
     pub fn transfers(&self) -> &[Transfer] {
         &self.transfers
@@ -148,7 +164,7 @@ impl AtomicBatch {
 /// The key and the memo of a transaction's own record, and of each transfer that it claims.
 pub(crate) fn records(transaction: &Transaction) -> impl Iterator<Item = (&Key, &[u8])> {
     let claims = transaction.ops.iter().filter_map(|op| {
-        let Action::ClaimId(memo) = &op.action else { return None };
+        let memo = op.action.claimed_memo()?;
         TransferMemo::of(memo).map(|_| (&op.key, &memo[..]))
     });
     std::iter::once((&transaction.id, &transaction.memo[..])).chain(claims)

@@ -9,7 +9,16 @@ use crate::Error;
 
 pub(crate) const NANOS_PER_DAY: u64 = 24 * 3600 * 1_000_000_000;
 
-/// A day in UTC, from 1970 to 2262.
+/// When a transfer or a capture is to count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BusinessDate {
+    /// On the day that this moment is in, by the ledger's [calendar](crate::Calendar).
+    At(Timestamp),
+    /// On this day. It is stored as the day's first moment in that calendar.
+    Day(Day),
+}
+
+/// A date, from 1970 to 2262. The ledger's [calendar](crate::Calendar) says when it begins and ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Day(pub(crate) u32);
 
@@ -17,12 +26,17 @@ impl Day {
     /// The last that a business date can be in.
     pub const LAST: Self = Self((i64::MAX as u64 / NANOS_PER_DAY) as u32);
 
-    /// The day that `moment` is in.
+    /// The day that `moment` is in, in UTC.
     pub fn of(moment: Timestamp) -> Self {
         Self((moment.0 / NANOS_PER_DAY) as u32).min(Self::LAST)
     }
 
-    /// Its last nanosecond.
+    /// Its first nanosecond in UTC.
+    pub fn start(self) -> Timestamp {
+        Timestamp(u64::from(self.0).saturating_mul(NANOS_PER_DAY))
+    }
+
+    /// Its last nanosecond in UTC.
     pub fn end(self) -> Timestamp {
         Timestamp((u64::from(self.0) + 1).saturating_mul(NANOS_PER_DAY) - 1)
     }
@@ -30,6 +44,11 @@ impl Day {
     /// How many days came before it, since 1970 began.
     pub fn number(self) -> u32 {
         self.0
+    }
+
+    /// Whether a time zone could put `moment` on this day, though UTC does not.
+    pub(crate) fn is_beside(self, moment: Timestamp) -> bool {
+        self.0.abs_diff(Self::of(moment).0) == 1 && self <= Self::LAST
     }
 
     /// These sort as the days do.

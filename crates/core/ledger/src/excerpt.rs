@@ -26,8 +26,16 @@ impl Cut {
     fn of(tenant: Tenant, id: TransferId, memo: &[u8]) -> Option<Self> {
         let whole = Transfer::from_memo(id, memo).ok()?;
         whole.debits().iter().find(|leg| tenant.has(leg.account))?;
-        let Extras { reference, reversal, effective_at, batch, hold: _, outside_payer: _, options } =
-            whole.extras.as_deref().cloned().unwrap_or_default();
+        let Extras {
+            reference,
+            reversal,
+            effective_at,
+            batch,
+            hold: _,
+            outside_payer: _,
+            is_plain_day: _,
+            options,
+        } = whole.extras.as_deref().cloned().unwrap_or_default();
         let extras = Extras {
             reference,
             reversal: reversal.map(|it| Reversal { original: it.original, allowances: Vec::new() }),

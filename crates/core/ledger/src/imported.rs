@@ -219,10 +219,11 @@ pub(crate) fn admit(
         None => {
             let (mut sweep, most) = uncapped(transaction).ok_or_else(memo::malformed)?;
             // Only an import gives a closing a date.
-            if let Some(date) = sweep.effective_at().filter(|_| is_closing_sweep(&sweep)) {
+            if let Some(date) = sweep.stored_date().filter(|_| is_closing_sweep(&sweep)) {
                 let (id, to) = (sweep.id().clone(), sweep.legs()[1]);
                 sweep = Transfer::closing(id, sweep.payer(), to.account, to.currency)?
-                    .with_effective_at(date)?;
+                    .with_effective_at(date.0)?
+                    .with_stored_date(date);
             } else {
                 admit_ordinary(&DataRequest::Commit(sweep.transaction().into()).into())?;
             }

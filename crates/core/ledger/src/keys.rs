@@ -32,6 +32,7 @@
 //! 0d | 00                                       the census of namespaces and their spans
 //! 0d | 01                                       whether the books came from an export, and which
 //! 0d | 02 | account | age | hash                a capture of format 9 that took nothing from this account of its hold
+//! 0d | 03                                       the calendar
 //! ```
 //!
 //! A payer's records lie beside its row, so the range that coordinates a transfer usually holds
@@ -223,6 +224,11 @@ pub fn is_of_clients(key: &[u8]) -> bool {
 /// The key of the books' [`Source`](crate::imported::Source).
 pub fn origin() -> Key {
     Key::new(&[PROVENANCE_PREFIX, 1])
+}
+
+/// The key of the [`Calendar`](crate::Calendar).
+pub fn calendar() -> Key {
+    Key::new(&[PROVENANCE_PREFIX, 3])
 }
 
 /// The names that start with `prefix`, in all namespaces.

@@ -51,6 +51,7 @@
 //! | [`actions`] | A row for each, which names its caller |
 //! | [`Statement`] | A row's versions |
 //! | [Business dates](dates) | A counter for each account and day, which only dated transfers add to |
+//! | [`Calendar`] | A row that never changes, with the offsets of the ledger's time zone |
 //! | [`PeriodClosing`] | A write to one row, which every dated transfer checks |
 //! | [`Audit`] | A sum over all rows, at one timestamp |
 //! | [`feed`] | The records and lone writes of a span of time, merged by timestamp |
@@ -121,6 +122,7 @@ mod admit;
 mod audit;
 pub mod backfill;
 mod batch;
+mod calendar;
 mod change;
 pub mod cross_check;
 mod cursor;
@@ -129,6 +131,7 @@ mod day;
 mod error;
 pub mod excerpt;
 pub mod feed;
+mod founding;
 mod hold;
 mod ids;
 pub mod imported;
@@ -159,10 +162,12 @@ pub use audit::*;
 pub use batch::{
     AtomicBatch, MAX_BATCH_METADATA_BYTES, MAX_BATCH_TRANSACTION_BYTES, MAX_BATCH_TRANSFERS,
 };
+pub use calendar::Calendar;
 pub use change::*;
 pub use cursor::{Cursor, Listing, Start};
-pub use day::Day;
+pub use day::{BusinessDate, Day};
 pub use error::*;
+pub use founding::founding_rows;
 pub use hold::*;
 pub use ids::{AccountId, AccountName, MAX_ID_BYTES, Reference, TransferId, TransferKey};
 pub use invalid::Invalid;

@@ -64,6 +64,7 @@ enum Special {
     Period(Day),
     ImportedHold { lasts: Duration, transfer: Value, first_expiry: Timestamp },
     ImportedAdjustment { memo: AdjustmentMemo, life: ImportedLife },
+    EndingOn(EndingMemo, Option<Adjusted>, CaptureOptions, Day),
 }
 
 impl<'a> Memo<'a> {
@@ -86,6 +87,9 @@ impl<'a> Memo<'a> {
             }
             Special::Ending(memo) => Self::Ending(memo, None, CaptureOptions::default()),
             Special::EndingWith(memo, adjusted, options) => Self::Ending(memo, adjusted, options),
+            Special::EndingOn(memo, adjusted, options, day) => {
+                Self::Ending(memo, adjusted, CaptureOptions { effective_day: Some(day), ..options })
+            }
             Special::Adjustment(memo) => Self::Adjustment(memo, None),
             Special::ImportedAdjustment { memo, life } => Self::Adjustment(memo, Some(life)),
             Special::Change { currency, change } => Self::Change { currency, change },
@@ -110,7 +114,10 @@ impl<'a> Memo<'a> {
             Self::Ending(memo, None, options) if options == CaptureOptions::default() => {
                 Special::Ending(memo)
             }
-            Self::Ending(memo, adjusted, options) => Special::EndingWith(memo, adjusted, options),
+            Self::Ending(memo, adjusted, options) => match options.effective_day {
+                None => Special::EndingWith(memo, adjusted, options),
+                Some(day) => Special::EndingOn(memo, adjusted, options, day),
+            },
             Self::Adjustment(memo, None) => Special::Adjustment(memo),
             Self::Adjustment(memo, Some(life)) => Special::ImportedAdjustment { memo, life },
             Self::Change { currency, change } => Special::Change { currency, change },

@@ -13,7 +13,8 @@ use tally_types::{
 };
 
 use crate::{
-    AccountId, AsOf, Day, Difference, Error, Invalid, Reason, Receipt, Status, TransferId,
+    AccountId, AsOf, Calendar, Day, Difference, Error, Invalid, Reason, Receipt, Status,
+    TransferId,
     keys::{self, PERIOD_PREFIX, Step},
     memo::Memo,
     receipt::{self, Blame},
@@ -65,11 +66,18 @@ impl PeriodClosing {
     }
 
     /// Checks that its last day is certainly over, as it must be before the closing is sent.
-    pub fn check_has_ended(&self, clock: &Response) -> Result<(), Invalid> {
-        match clock {
-            Response::Clock(now) if now.earliest > self.through.end() => Ok(()),
-            _ => Err(Invalid::new("through", "must be a day that has ended, in UTC")),
+    pub fn check_has_ended(&self, clock: &Response, calendar: &Calendar) -> Result<(), Invalid> {
+        let now = if let Response::Clock(now) = clock { now.earliest } else { Timestamp::ZERO };
+        self.check_has_ended_by(now, calendar)
+    }
+
+    /// Checks that its last day is over at `now`.
+    pub fn check_has_ended_by(&self, now: Timestamp, calendar: &Calendar) -> Result<(), Invalid> {
+        if now <= calendar.end_of(self.through) {
+            let problem = format!("must be a day that has ended, in {}", calendar.zone());
+            return Err(Invalid::new("through", problem));
         }
+        Ok(())
     }
 
     /// The request that makes it.

@@ -2,14 +2,16 @@
 //!
 //! A capture quotes its hold, but a reservation does not name the hold's payees. A
 //! change to an account quotes the account's currency, and must suit the account's terms. A reversal
-//! quotes the amounts of its original. A period must have ended to be closed. None of these ever changes, so a server can look them up ahead
+//! quotes the amounts of its original. A period must have ended to be closed, and a date must have its day in the ledger's calendar.
+//! None of these ever changes, so a server can look them up ahead
 //! of the write, with nothing locked in between.
 
 use tally_types::{DataRequest, Head, Request, Response, Timestamp, When};
 
 use crate::{
-    Account, Amendment, HoldEnding, HoldTerms, Invalid, PeriodClosing, Placed, Status, Transfer,
-    TransferKey, batch, imported, keys, memo::TransferMemo, pointer::Pointer, write::Write,
+    Account, Amendment, BusinessDate, Calendar, Day, HoldEnding, HoldTerms, Invalid, PeriodClosing,
+    Placed, Status, Transfer, TransferKey, batch, imported, keys, memo::TransferMemo,
+    pointer::Pointer, write::Write,
 };
 
 /// What must be looked up before a write from a client that is not trusted may run.
@@ -26,6 +28,8 @@ enum Assumed {
     Reversal(Transfer),
     Period(PeriodClosing),
     Pointer(Pointer),
+    /// A business date, and the local day that is stored with it.
+    Date(Timestamp, Option<Day>),
 }
 
 impl Premise {
@@ -40,37 +44,50 @@ impl Premise {
                 imported::ordinary(transaction).as_ref().map(Self::of).unwrap_or_default()
             }
             Request::Data(DataRequest::Commit(transaction))
-                if TransferMemo::of(&transaction.memo).is_none_or(TransferMemo::has_extras) =>
+                if !is_plain(&transaction.memo) || transaction.has_claims() =>
             {
-                batch::records(transaction)
-                    .filter_map(|(key, memo)| Self::of_record(key, memo))
-                    .flat_map(|premise| [premise.of_terms(), Some(premise)])
-                    .flatten()
-                    .collect()
+                let records = batch::records(transaction).filter(|(_, memo)| !is_plain(memo));
+                // A general transaction that has no transfer lies under an id of another kind.
+                let records = records.filter(|(key, _)| keys::parse_record(key).is_some());
+                let writes =
+                    records.map(|(key, memo)| Write::of(key, memo).expect("it was admitted"));
+                writes.flat_map(Self::of_write).flatten().map(Self).collect()
             }
             _ => Vec::new(),
         }
     }
 
-    fn of_terms(&self) -> Option<Self> {
-        let Assumed::OfHold(terms) = &self.0 else { return None };
-        terms.adjusted_at().map(|_| Self(Assumed::OfTerms(terms.clone())))
+    fn of_write(write: Write) -> [Option<Assumed>; 3] {
+        let date = |it: &Transfer| it.stored_date().map(|(moment, day)| Assumed::Date(moment, day));
+        let reversal = |it: Transfer| it.reverses().is_some().then_some(Assumed::Reversal(it));
+        let of_hold = |terms: &HoldTerms, date| {
+            let adjusted = terms.adjusted_at().map(|_| Assumed::OfTerms(terms.clone()));
+            [adjusted, Some(Assumed::OfHold(terms.clone())), date]
+        };
+        let only = |assumed| [assumed, None, None];
+        match write {
+            Write::Transfer(transfer) => [date(&transfer), reversal(transfer), None],
+            Write::Hold(hold) => only(reversal(hold.transfer().clone())),
+            Write::Ending(ending) => {
+                of_hold(ending.terms(), ending.transfer().as_ref().and_then(date))
+            }
+            Write::Adjustment(adjustment) => of_hold(adjustment.before(), None),
+            Write::Amendment(amendment) => only(Some(Assumed::Amendment(amendment))),
+            Write::Period(closing) => only(Some(Assumed::Period(closing))),
+            Write::Pointer(pointer) => only(Some(Assumed::Pointer(pointer))),
+            Write::Opening { .. } | Write::Claimed => only(None),
+        }
     }
 
-    fn of_record(key: &[u8], memo: &[u8]) -> Option<Self> {
-        // A general transaction that has no transfer lies under an id of another kind.
-        keys::parse_record(key)?;
-        let reversal = |it: Transfer| it.reverses().is_some().then_some(Assumed::Reversal(it));
-        Some(Self(match Write::of(key, memo).expect("it was admitted") {
-            Write::Transfer(transfer) => reversal(transfer)?,
-            Write::Hold(hold) => reversal(hold.transfer().clone())?,
-            Write::Ending(ending) => Assumed::OfHold(ending.terms().clone()),
-            Write::Adjustment(adjustment) => Assumed::OfHold(adjustment.before().clone()),
-            Write::Amendment(amendment) => Assumed::Amendment(amendment),
-            Write::Period(closing) => Assumed::Period(closing),
-            Write::Pointer(pointer) => Assumed::Pointer(pointer),
-            Write::Opening { .. } | Write::Claimed => return None,
-        }))
+    /// Whether it rests on the books' calendar, which they must then have for good.
+    pub fn needs_calendar(&self) -> bool {
+        matches!(self.0, Assumed::Date(..) | Assumed::Period(_))
+    }
+
+    /// Whether the books' `calendar` alone bears it out.
+    pub fn follows_from(&self, calendar: &Calendar) -> bool {
+        let Assumed::Date(moment, day) = self.0 else { return false };
+        calendar.place(BusinessDate::At(moment)) == Ok((moment, day))
     }
 
     /// The requests that look up the hold, the account or the original. An original that was an
@@ -85,6 +102,7 @@ impl Premise {
                 let (held, at) = (terms.hold().transfer(), terms.adjusted_at().unwrap_or_default());
                 vec![HoldTerms::request(held.payer(), held.id(), When::At(at))]
             }
+            Assumed::Date(..) => Vec::new(),
             Assumed::Pointer(pointer) => vec![pointer.find_target()],
             Assumed::Period(_) => vec![PeriodClosing::clock_request()],
             Assumed::Amendment(amendment) => vec![Account::request(amendment.account(), When::Now)],
@@ -96,14 +114,18 @@ impl Premise {
     }
 
     /// Checks the premise against the answers to [`Self::requests`], of which one must bear it out.
-    pub fn check(&self, responses: Vec<Response>) -> Result<(), Invalid> {
-        if responses.into_iter().any(|response| self.is_borne_out(response)) {
+    /// Only one that [needs](Self::needs_calendar) the `calendar` looks at it.
+    pub fn check(&self, responses: Vec<Response>, calendar: &Calendar) -> Result<(), Invalid> {
+        if self.follows_from(calendar)
+            || responses.into_iter().any(|it| self.is_borne_out(it, calendar))
+        {
             return Ok(());
         }
         let problem = match self.0 {
             Assumed::OfHold(_) => "quotes no hold that was placed",
             Assumed::OfTerms(_) => "quotes no adjustment that was made",
             Assumed::Pointer(_) => "points to no decline that has this account",
+            Assumed::Date(..) => "has a date that was not placed in the books' calendar",
             Assumed::Period(_) => "closes a day that has not ended",
             Assumed::Amendment(_) => "does not suit the account",
             Assumed::Reversal(_) => "quotes no transfer that committed",
@@ -111,7 +133,7 @@ impl Premise {
         Err(Invalid::new("memo", problem))
     }
 
-    fn is_borne_out(&self, response: Response) -> bool {
+    fn is_borne_out(&self, response: Response, calendar: &Calendar) -> bool {
         match &self.0 {
             Assumed::OfHold(terms) => {
                 let placed = Placed::found(terms.hold().transfer().id(), response).ok().flatten();
@@ -123,7 +145,8 @@ impl Premise {
             Assumed::Pointer(pointer) => {
                 matches!(response, Response::Record(Some(it)) if pointer.is_of_decline(&it))
             }
-            Assumed::Period(closing) => closing.check_has_ended(&response).is_ok(),
+            Assumed::Period(closing) => closing.check_has_ended(&response, calendar).is_ok(),
+            Assumed::Date(..) => false,
             Assumed::OfTerms(terms) => terms.as_read(response).as_ref() == Ok(terms),
             Assumed::Amendment(amendment) => {
                 let Response::Row { head: Head { row: Some(row), .. }, .. } = response else {
@@ -141,6 +164,11 @@ impl Premise {
             }
         }
     }
+}
+
+#[inline]
+fn is_plain(memo: &[u8]) -> bool {
+    TransferMemo::of(memo).is_some_and(|memo| !memo.has_extras())
 }
 
 fn original_of(reversal: &Transfer) -> &TransferKey {

@@ -32,7 +32,7 @@ pub use self::{
     namespaces::{Clash, Given, Namespaces},
 };
 use crate::{
-    AccountId, Invalid, Opening,
+    AccountId, Calendar, Invalid, Opening,
     actions::{self, Operation},
     keys,
     memo::TransferMemo,
@@ -162,6 +162,11 @@ impl Tenant {
     fn access_to_data(self, request: &DataRequest) -> Access {
         match request {
             DataRequest::Commit(transaction) => self.access_to_commit(transaction),
+            // Its first dated write may be the books' first too.
+            DataRequest::Write(op) if op.key == keys::calendar() => {
+                Access::direct_if(Calendar::adopted_by(op).is_some_and(|it| it.is_default()))
+            }
+            DataRequest::Read { key, .. } if *key == keys::calendar() => Access::Direct,
             DataRequest::Write(op) => Access::direct_if(self.owns(&op.key)),
             DataRequest::Read { key, .. } if **key == [keys::PERIOD_PREFIX] => Access::Direct,
             DataRequest::Read { key, .. } if keys::is_unique(key) => Access::Mediated,

@@ -13,6 +13,7 @@ use tally_types::{
     Action, DataRequest, Op, Outcome, Record, Request, Response, Timestamp, Transaction, Value,
 };
 
+pub(crate) use self::extras::check_local_day;
 pub use self::extras::{check_new_date, wrong_unit};
 use crate::{
     AccountId, Currency, Difference, Error, Invalid, Leg, Reason, Receipt, Status, Tagged,

@@ -80,9 +80,13 @@ fn no_operation_can_be_left_out_or_changed() {
 }
 
 #[test]
-fn every_reversal_in_a_batch_has_its_premise() {
-    let counts: Vec<_> = requests().iter().map(|request| Premise::of(request).len()).collect();
-    assert_eq!(counts, [1, 2, 0, 1, 0]);
+fn every_reversal_and_every_date_in_a_batch_has_its_premise() {
+    let count = |request, of_date| {
+        Premise::of(request).iter().filter(|it| it.needs_calendar() == of_date).count()
+    };
+    let requests = requests();
+    let counts = |of_date| Vec::from_iter(requests.iter().map(|request| count(request, of_date)));
+    assert_eq!([counts(false), counts(true)], [[1, 2, 0, 1, 0], [0, 0, 1, 0, 0]]);
 }
 
 #[test]

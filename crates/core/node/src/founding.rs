@@ -4,8 +4,8 @@
 //! store's ranges then gather their other voters (see [`tally_range::Adoption`]).
 
 use tally_range::RangeState;
-use tally_storage::{Engine, HardState, Log, LogPoint, LogWrite, Result, Write};
-use tally_types::NodeId;
+use tally_storage::{Change, Changes, Engine, HardState, Log, LogPoint, LogWrite, Result, Write};
+use tally_types::{Contents, Head, Key, NodeId, Row, Timestamp, Value, Version};
 
 use crate::{ClusterId, rejoin::identity::EngineRecord};
 
@@ -15,8 +15,28 @@ pub fn mint(label: &str, random: u128) -> String {
 }
 
 /// Writes the first ranges of the cluster `name` to an empty store. Do it on one of `voters` alone.
-pub fn found(name: &str, voters: &[NodeId], log: &dyn Log, engine: &dyn Engine) -> Result<()> {
-    relabel(name, RangeState::founding(voters).iter().map(RangeState::save).collect(), log, engine)
+///
+/// If its books are to begin with some `rows`, those are older than any moment of theirs, and the books are never blank.
+pub fn found(
+    name: &str,
+    voters: &[NodeId],
+    rows: Vec<(Key, Value)>,
+    log: &dyn Log,
+    engine: &dyn Engine,
+) -> Result<()> {
+    let [directory, mut books] = RangeState::founding(voters);
+    let mut writes = Vec::new();
+    if !rows.is_empty() {
+        books.contents = Contents::Written;
+        let first =
+            |value| Head { written: Timestamp::ZERO.next(), row: Some(Row::new(value, 0, 0)) };
+        let versions = rows
+            .into_iter()
+            .map(|(key, value)| Change::Version(key, Version::new(first(value), 0, None)));
+        writes.push(Write::Changes(Changes::encode(versions)));
+    }
+    writes.extend([directory.save(), books.save()]);
+    relabel(name, writes, log, engine)
 }
 
 /// Makes `writes`, and turns the store into one of the cluster `name` that has never run.

@@ -143,7 +143,9 @@ pub enum Error {
     Damaged { file: String, problem: &'static str },
     #[error("the backup's {0}")]
     Format(UnknownFormat),
-    #[error("the cluster is not empty")]
+    #[error(
+        "the cluster is not empty. Restore into a new one, founded with no `--day-zone`: a backup brings its own"
+    )]
     NotEmpty,
     #[error(
         "the backup is of a cluster that was also named {0:?}, and any node of that one could join \

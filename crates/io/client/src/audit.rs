@@ -102,8 +102,14 @@ impl<C: Cluster> Client<C> {
     ) -> Result<TrialBalance, Error> {
         query.check()?;
         let report = &report;
-        let read = |at| async move {
-            Auditor { client: self, query, at, report, progress: Mutex::default() }.run().await
+        let read = |at: Moment| async move {
+            let mut ended = at;
+            if let Some(day) = query.effective_through {
+                ended = at.or_earlier(self.calendar().await?.end_of(day));
+            }
+            Auditor { client: self, query, at, ended, report, progress: Mutex::default() }
+                .run()
+                .await
         };
         // A few names can be summed without the ledger's first range.
         let near = query.prefix.as_deref().map_or(keys::span(), keys::names_starting).start;
@@ -116,6 +122,8 @@ struct Auditor<'a, C> {
     client: &'a Client<C>,
     query: &'a AuditQuery,
     at: Moment,
+    /// The same, or else the end of the day that it is through, if that is earlier.
+    ended: Moment,
     report: &'a (dyn Fn(AuditProgress) + Sync),
     progress: Mutex<AuditProgress>,
 }
@@ -177,7 +185,7 @@ impl<C: Cluster> Auditor<'_, C> {
         let Some(day) = self.query.effective_through else {
             return vec![(Term::Accounts { counts: true }, self.at)];
         };
-        let ended = self.at.or_earlier(day.end());
+        let ended = self.ended;
         let mut terms = vec![(Term::Accounts { counts: ended == self.at }, self.at)];
         terms.extend((ended != self.at).then_some((Term::Ended, ended)));
         terms.extend([(Term::TalliedThen, ended), (Term::TalliedThrough(day), self.at)]);

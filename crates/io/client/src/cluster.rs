@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures::future::{join_all, ready};
-use tally_ledger::{AccountId, Error, Tenant};
+use tally_ledger::{AccountId, Calendar, Error, Tenant};
 use tally_types::{Denial, Failure, History, NodeId, Request, Response, Timestamp};
 use tokio::{sync::Semaphore, time::Instant};
 
@@ -62,6 +62,11 @@ pub trait Cluster {
 
     /// The history that its user expects, if any.
     fn expected_history(&self) -> Option<&Expected> {
+        None
+    }
+
+    /// Where to remember the books' calendar once they have one, if this can lead to no other cluster.
+    fn final_calendar(&self) -> Option<&OnceLock<Arc<Calendar>>> {
         None
     }
 

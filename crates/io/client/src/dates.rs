@@ -41,7 +41,8 @@ impl<C: Cluster> Client<C> {
     /// Closes every day up to one, which must have ended. From the receipt's timestamp on, whatever is dated
     /// on those days is declined.
     pub async fn close_period(&self, closing: &PeriodClosing) -> Result<Receipt, Error> {
-        closing.check_has_ended(&self.call(PeriodClosing::clock_request()).await?)?;
+        let calendar = self.settled_calendar().await?;
+        closing.check_has_ended(&self.call(PeriodClosing::clock_request()).await?, &calendar)?;
         closing.receipt(self.call(closing.request()).await?)
     }
 
@@ -80,23 +81,24 @@ impl<C: Cluster> Client<C> {
         day: Day,
         at: Timestamp,
     ) -> Result<Vec<Account>, Error> {
+        let end = self.calendar().await?.end_of(day);
         let redated = stream::iter(accounts).map(|account| async move {
-            let balance = self.dated(account.id, day, at, 0).await?.balance;
+            let balance = self.dated(account.id, (day, end), at, 0).await?.balance;
             let held = i128::from(account.balance) - i128::from(account.available);
             Ok(Account { balance, available: narrow(i128::from(balance) - held)?, ..account })
         });
         redated.buffered(PARALLEL).try_collect().await.map_err(Error::at_picked_timestamp)
     }
 
-    /// Reads an account's books through `day` as of `at`, with the `most` newest of its corrected entries.
+    /// Reads an account's books through `day`, whose last moment is `end`, as of `at`, with the `most` newest of its corrected entries.
     async fn dated(
         &self,
         id: AccountId,
-        day: Day,
+        (day, end): (Day, Timestamp),
         at: Timestamp,
         most: usize,
     ) -> Result<Dated, Error> {
-        let ended = at.min(day.end());
+        let ended = at.min(end);
         let reads = try_join3(
             self.read_account(id, When::At(ended)),
             self.tallies(id, at),
@@ -189,10 +191,11 @@ impl<C: Cluster> Client<C> {
         (after, at): (Timestamp, Timestamp),
         limit: u32,
     ) -> Result<(Vec<Version>, Option<Timestamp>), Error> {
+        let end = self.calendar().await?.end_of(day);
         let Dated { balance, tallies, mut corrected } =
-            self.dated(id, day, at, limit as usize).await?;
+            self.dated(id, (day, end), at, limit as usize).await?;
         let (up_to, later) = tallies.split_at(tallies.partition_point(|(dated, ..)| *dated <= day));
-        let (ended, since) = (at.min(day.end()), after.max(day.end()));
+        let (ended, since) = (at.min(end), after.max(end));
         let mut writes = corrected.split_off(&since.next());
         self.add_newest(up_to, since, limit, &mut writes).await?;
         let room = limit - writes.len() as u32;

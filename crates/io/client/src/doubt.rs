@@ -86,6 +86,10 @@ impl<C: Cluster> Cluster for OneCall<'_, C> {
         self.cluster.expected_history()
     }
 
+    fn final_calendar(&self) -> Option<&OnceLock<Arc<crate::Calendar>>> {
+        self.cluster.final_calendar()
+    }
+
     fn names(&self) -> Option<&NameCache> {
         self.cluster.names()
     }

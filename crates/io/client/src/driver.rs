@@ -167,6 +167,7 @@ struct Shared {
     max_request_bytes: usize,
     on_overload: fn(),
     history: OnceLock<Arc<History>>,
+    calendar: OnceLock<Arc<crate::Calendar>>,
     backfill: OnceLock<Backfill>,
     import_gate: OnceLock<ImportGate>,
     mediator: OnceLock<Mediator>,
@@ -231,6 +232,10 @@ impl Lane {
 
     pub fn final_history(&self) -> &OnceLock<Arc<History>> {
         &self.shared.history
+    }
+
+    pub fn final_calendar(&self) -> &OnceLock<Arc<crate::Calendar>> {
+        &self.shared.calendar
     }
 
     pub fn backfill(&self) -> &OnceLock<Backfill> {
@@ -320,6 +325,7 @@ pub(crate) fn start<T: Transport>(settings: Settings, transport: impl FnOnce(Inb
         max_request_bytes: T::MAX_REQUEST_BYTES,
         on_overload: settings.on_overload,
         history: OnceLock::new(),
+        calendar: OnceLock::new(),
         names: OnceLock::new(),
         max_name_bytes: settings.max_name_bytes,
         indexes: SharedIndexes::new(settings.max_untaken_bytes),

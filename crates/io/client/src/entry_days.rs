@@ -41,7 +41,9 @@ impl<C: Cluster> Client<C> {
         let name = |(account, it): &(AccountId, &Entry)| {
             (*account, it.timestamp, TransferKey { payer: it.payer, id: it.id.clone() })
         };
-        let mut days = Days(entries.iter().map(|it| (name(it), Day::of(it.1.timestamp))).collect());
+        let calendar = self.calendar().await?;
+        let mut days =
+            Days(entries.iter().map(|it| (name(it), calendar.day_of(it.1.timestamp))).collect());
         self.date_by_tallies(&mut days, accounts.clone(), &times).await?;
         self.date_by_corrections(&mut days, accounts, &times).await?;
         Ok(entries.iter().map(|it| days.0[&name(it)]).collect())

@@ -69,6 +69,10 @@ impl<C: Cluster> Client<C> {
             Ok(placed) => placed,
             Err(unknown_hold) => return Ok(unknown_hold),
         };
+        let options = match options.date() {
+            Some(_) => options.placed_in(&*self.settled_calendar().await?)?,
+            None => options,
+        };
         // Few holds are ever adjusted, so the terms are read only if the capture does not fit those that were placed.
         let ending = match placed.terms().capture(capture.clone(), portion, options.clone()) {
             Ok(ending) => ending,

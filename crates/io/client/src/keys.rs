@@ -149,6 +149,10 @@ impl<C: Cluster> Client<C> {
 
     /// Sends a commit. Idempotent: sending it again is how an unknown outcome is found out.
     pub async fn commit(&self, commit: &Commit) -> Result<Ending, Error> {
+        let commit = match commit.transfer().and_then(|transfer| transfer.date()) {
+            Some(_) => commit.placed_in(&*self.settled_calendar().await?)?,
+            None => std::borrow::Cow::Borrowed(commit),
+        };
         let response = self.call(commit.request()).await.map_err(Error::at_picked_timestamp)?;
         commit.ending(response)
     }

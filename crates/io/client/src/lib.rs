@@ -46,6 +46,7 @@ mod adjustments;
 mod admin;
 mod audit;
 mod backfill;
+mod calendar;
 mod channel;
 mod cluster;
 mod comparison;
@@ -106,11 +107,11 @@ pub use tags::TagPage;
 pub use tally_ledger::cross_check::{Findings, Torn};
 pub use tally_ledger::user_keys::{Commit, Ending, KeyRange, TransactionBuilder};
 pub use tally_ledger::{
-    Account, AccountId, AccountName, AccountSpec, AsOf, AtomicBatch, Audit, AuditQuery, Capture,
-    CaptureOptions, Change, Currency, Cursor, Day, Difference, Entry, Error, FoundHold, Hold,
-    HoldEnding, HoldState, HoldTerms, Invalid, Leg, Listing, NewAccount, Opened, Opening,
-    PeriodClosing, Placed, Portion, Reason, Receipt, Reference, Start, State, Statement, Status,
-    Tag, Tenant, Transfer, TransferId, TransferKey, TrialBalance,
+    Account, AccountId, AccountName, AccountSpec, AsOf, AtomicBatch, Audit, AuditQuery,
+    BusinessDate, Calendar, Capture, CaptureOptions, Change, Currency, Cursor, Day, Difference,
+    Entry, Error, FoundHold, Hold, HoldEnding, HoldState, HoldTerms, Invalid, Leg, Listing,
+    NewAccount, Opened, Opening, PeriodClosing, Placed, Portion, Reason, Receipt, Reference, Start,
+    State, Statement, Status, Tag, Tenant, Transfer, TransferId, TransferKey, TrialBalance,
 };
 pub use tally_routing::Counters;
 pub use tally_security::{Credentials, Token};

@@ -5,7 +5,7 @@
 //! wrong unit.
 
 use chrono::{DateTime, SecondsFormat};
-use tally_ledger::{AsOf, Error, Invalid, keys, wrong_unit};
+use tally_ledger::{AsOf, BusinessDate, Day, Error, Invalid, keys, wrong_unit};
 use tally_types::{Position, Timestamp};
 
 use crate::{Client, Cluster, Via};
@@ -22,9 +22,14 @@ pub fn parse_moment(text: &str) -> Result<Timestamp, String> {
     })
 }
 
-/// Reads a business date: a moment, or a day, which stands for its start in UTC.
-pub fn parse_date(text: &str) -> Result<Timestamp, String> {
-    let date = read_moment(text).or_else(|| read_day(text));
+/// Reads a business date: a moment, or a plain day.
+pub fn parse_date(text: &str) -> Result<BusinessDate, String> {
+    // A day that no date can have stays a moment, and is refused as one.
+    let as_day = |start| match Day::of(start) {
+        day if day.start() == start => BusinessDate::Day(day),
+        _ => BusinessDate::At(start),
+    };
+    let date = read_moment(text).map(BusinessDate::At).or_else(|| read_day(text).map(as_day));
     date.ok_or_else(|| misfit(text, &format!("a day such as 2027-01-04, {MOMENT_FORMATS}")))
 }
 

@@ -4,6 +4,8 @@
 //! says where. The transfers before that place then go as a shorter sequence, and the one at fault goes alone, so only
 //! the ordinary path ever records a decline. See `journal/ordered-batches.md`.
 
+use std::borrow::Cow;
+
 use tally_ledger::{Error, MAX_BATCH_TRANSFERS, Receipt, Sequence, Sequenced, Transfer};
 use tally_types::Response;
 
@@ -29,7 +31,11 @@ impl<C: Cluster> Client<C> {
         &self,
         transfers: &[Transfer],
     ) -> Vec<Result<Receipt, Error>> {
-        let mut batch = OrderedBatch::new(self, transfers);
+        let (transfers, results) = match self.place_all(transfers).await {
+            Ok(placed) => placed,
+            Err(error) => return vec![Err(error); transfers.len()],
+        };
+        let mut batch = OrderedBatch::new(self, &transfers, results);
         for place in 0..transfers.len() {
             while batch.results[place].is_none() {
                 batch.send_from(place).await;
@@ -46,7 +52,13 @@ impl<C: Cluster> Client<C> {
     /// be part of a [`Sequence`], its decline is not recorded, and so its id stays free. After a passing error,
     /// any of the rest may have committed too.
     pub async fn commit_in_order(&self, transfers: &[Transfer]) -> Result<(), (usize, Error)> {
-        let mut batch = OrderedBatch { may_decline: false, ..OrderedBatch::new(self, transfers) };
+        let (transfers, results) = self.place_all(transfers).await.map_err(|error| (0, error))?;
+        // Nothing may be sent that comes after one that is refused.
+        let end =
+            results.iter().position(Option::is_some).map_or(transfers.len(), |place| place + 1);
+        let transfers = &transfers[..end];
+        let mut batch =
+            OrderedBatch { may_decline: false, ..OrderedBatch::new(self, transfers, results) };
         for place in 0..transfers.len() {
             let result = loop {
                 match &batch.results[place] {
@@ -60,13 +72,34 @@ impl<C: Cluster> Client<C> {
         }
         Ok(())
     }
+
+    /// The transfers as they must be sent, and the result of each whose date the calendar refuses.
+    async fn place_all<'a>(
+        &self,
+        transfers: &'a [Transfer],
+    ) -> Result<(Cow<'a, [Transfer]>, Results), Error> {
+        let (mut placed, mut results) = (Cow::Borrowed(transfers), vec![None; transfers.len()]);
+        if let Some(calendar) = self.calendar_for(transfers).await? {
+            for (place, transfer) in transfers.iter().enumerate() {
+                match transfer.placed_in(&calendar) {
+                    Ok(Cow::Borrowed(_)) => {}
+                    Ok(Cow::Owned(other)) => placed.to_mut()[place] = other,
+                    Err(invalid) => results[place] = Some(Err(invalid.into())),
+                }
+            }
+        }
+        Ok((placed, results))
+    }
 }
+
+/// The result of each transfer of a batch, if it has one yet.
+type Results = Vec<Option<Result<Receipt, Error>>>;
 
 /// An ordered batch that is under way.
 struct OrderedBatch<'a, C> {
     client: &'a Client<C>,
     transfers: &'a [Transfer],
-    results: Vec<Option<Result<Receipt, Error>>>,
+    results: Results,
     /// How long the next sequence may be, and how long any may be.
     length: usize,
     max_length: usize,
@@ -79,11 +112,11 @@ struct OrderedBatch<'a, C> {
 }
 
 impl<'a, C: Cluster> OrderedBatch<'a, C> {
-    fn new(client: &'a Client<C>, transfers: &'a [Transfer]) -> Self {
+    fn new(client: &'a Client<C>, transfers: &'a [Transfer], results: Results) -> Self {
         Self {
             client,
             transfers,
-            results: vec![None; transfers.len()],
+            results,
             length: MAX_BATCH_TRANSFERS,
             max_length: MAX_BATCH_TRANSFERS,
             suspect: None,

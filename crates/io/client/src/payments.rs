@@ -1,5 +1,7 @@
 //! Transfers and balances.
 
+use std::{borrow::Cow, slice};
+
 use futures::{StreamExt, stream};
 use tally_ledger::{
     Account, AccountId, AsOf, AtomicBatch, Error, HoldEnding, HoldState, Invalid, Placed, Receipt,
@@ -7,13 +9,15 @@ use tally_ledger::{
 };
 use tally_types::{Denial, Position, Response, Timestamp, When};
 
-use crate::{Client, Cluster, cluster::WINDOW};
+use crate::{Client, Cluster, calendar, cluster::WINDOW};
 
 impl<C: Cluster> Client<C> {
     /// Commits or declines a transfer, and returns its outcome. Idempotent: a transfer that already
     /// has an outcome keeps it.
     pub async fn transfer(&self, transfer: &Transfer) -> Result<Receipt, Error> {
-        transfer.receipt(self.call(transfer.request()).await?)
+        let calendar = self.calendar_for(slice::from_ref(transfer)).await?;
+        let request = calendar::placed(transfer, calendar.as_ref())?.request();
+        transfer.receipt(self.call(request).await?)
     }
 
     /// What [`Self::transfer`] would answer, if the transfer's id has been used already. It changes nothing.
@@ -32,8 +36,12 @@ impl<C: Cluster> Client<C> {
 
     /// Commits all of a batch at one timestamp, or declines all of it. The receipts are in order.
     pub async fn transfer_atomically(&self, batch: &AtomicBatch) -> Result<Vec<Receipt>, Error> {
+        let batch = match self.calendar_for(batch.transfers()).await? {
+            Some(calendar) => batch.placed_in(&calendar)?,
+            None => Cow::Borrowed(batch),
+        };
         let call = self.begin_call();
-        call.conclude(call.send_batch(batch).await)
+        call.conclude(call.send_batch(&batch).await)
     }
 
     async fn send_batch(&self, batch: &AtomicBatch) -> Result<Vec<Receipt>, Error> {

@@ -226,6 +226,10 @@ impl Cluster for Session {
         self.0.expected.as_ref().map(|it| &it.history)
     }
 
+    fn final_calendar(&self) -> Option<&OnceLock<Arc<crate::Calendar>>> {
+        Some(self.0.lane.final_calendar())
+    }
+
     fn names(&self) -> Option<&NameCache> {
         Some(self.0.lane.names())
     }
@@ -452,12 +456,19 @@ impl Client {
     }
 
     /// [`Self::transfer`], in the manner of [`Self::submit`]. `done` gets the transfer back.
+    ///
+    /// It cannot wait for the calendar. Call [`Self::settled_calendar`] once before it is given a date, or else a node may refuse that.
     pub fn submit_transfer(
         &self,
         transfer: Transfer,
         done: impl FnOnce(Transfer, Result<Receipt, Error>) + Send + 'static,
     ) {
-        self.submit(transfer.request(), move |result| {
+        let calendar = transfer.date().and_then(|_| self.known_calendar());
+        let request = match crate::calendar::placed(&transfer, calendar).map(|it| it.request()) {
+            Ok(request) => request,
+            Err(error) => return done(transfer, Err(error)),
+        };
+        self.submit(request, move |result| {
             let receipt = result.map_err(Error::from).and_then(|r| transfer.receipt(r));
             done(transfer, receipt);
         });

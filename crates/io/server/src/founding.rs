@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use tally_ledger::{Calendar, founding_rows};
 use tally_types::NodeId;
 
 use crate::{
@@ -24,11 +25,11 @@ pub fn mint(label: &str) -> anyhow::Result<String> {
     Ok(tally_node::mint(label, rand::random()))
 }
 
-/// Founds a cluster on this node's empty data dir, with its `seeds` as voters, and returns the cluster's
+/// Founds a cluster on this node's empty data dir, with its `seeds` as voters and this `calendar`, and returns the cluster's
 /// name. Every node, this one included, is then [run](crate::run) with that as its `cluster`.
 ///
 /// If the data dir holds what an equal call has founded, this changes nothing and returns that name.
-pub fn init(label: &str, config: Config) -> anyhow::Result<String> {
+pub fn init(label: &str, calendar: &Calendar, config: Config) -> anyhow::Result<String> {
     ensure!(
         config.cluster.is_empty(),
         "`cluster` is set, so this node belongs to a cluster already, and should simply be started. \
@@ -39,12 +40,21 @@ pub fn init(label: &str, config: Config) -> anyhow::Result<String> {
     let (me, voters) = (NodeId(config.id), config.seed_ids());
     ensure!(voters.contains(&me), "node {me} is not a seed, so it should simply be started");
     let address = config.member().peer;
-    let order = format!("{label}, of the voters {voters:?}, at {address}");
+    let mut order = format!("{label}, of the voters {voters:?}, at {address}");
+    if !calendar.is_default() {
+        order += &format!(", with days in {}", calendar.zone());
+    }
     let draft = Draft::lock(&config.data_dir, config.id, order)?;
     if DataDir::is_unused(&config.data_dir)? {
         let dir = Arc::new(draft.begin(&config.cluster)?);
         let store = Store::open(dir.clone(), &config, DiskHealth::new(config.faults.disk))?;
-        tally_node::found(&config.cluster, &voters, &store, store.engine())?;
+        tally_node::found(
+            &config.cluster,
+            &voters,
+            founding_rows(calendar),
+            &store,
+            store.engine(),
+        )?;
         drop(store);
         dir.renew_copy_guard(&Seal { synced: 0, address: Some(address) })?;
         draft.end(&dir, &config.cluster)?;

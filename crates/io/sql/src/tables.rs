@@ -8,7 +8,7 @@ mod lookups;
 use std::sync::Arc;
 
 use datafusion::{catalog::TableProvider, common::Result, prelude::SessionContext};
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt};
 use tally_client::RangeInfo;
 use tally_ledger::{
     Currency, Day, Error, Placed, Posting, Receipt, Status, Tag, Transfer, actions::LoggedAction,
@@ -21,7 +21,7 @@ use crate::table::{
         Date, Flag, Id, MaybeId, MaybeNumber, MaybeText, MaybeTime, Metadata, Number, Numbers,
         Tags, Text, Time,
     },
-    Source, Table,
+    Pages, Reading, Source, Table,
 };
 
 pub const NAMES: [&str; 10] = [
@@ -60,11 +60,13 @@ struct TransferRow {
     receipt: Receipt,
     /// The tag that the row is for, in `tagged_transfers`.
     tag: Option<Tag>,
+    /// Present if the query uses it.
+    day: Option<Day>,
 }
 
 impl From<(Transfer, Receipt)> for TransferRow {
     fn from((transfer, receipt): (Transfer, Receipt)) -> Self {
-        Self { transfer, receipt, tag: None }
+        Self { transfer, receipt, tag: None, day: None }
     }
 }
 
@@ -76,11 +78,29 @@ impl TransferRow {
 
 const TRANSFERS: Table<TransferRow> = Table {
     columns: TAGGED_TRANSFERS.columns.split_last().expect("the last is the tag").1,
-    source: Source::Indexed {
-        look_up: lookups::by_reference,
-        otherwise: &Source::Scan { key: "payer", kind: ScanKind::Records, read: transfers },
+    source: Source::Joined {
+        source: &Source::Indexed {
+            look_up: lookups::by_reference,
+            otherwise: &Source::Scan { key: "payer", kind: ScanKind::Records, read: transfers },
+        },
+        complete: with_days,
     },
 };
+
+fn with_days(reading: &Reading, mut rows: Vec<TransferRow>) -> Pages<TransferRow> {
+    let reading = reading.clone();
+    let dated = async move {
+        if reading.columns.contains(&"business_date") {
+            let calendar = reading.client.calendar().await?;
+            for row in &mut rows {
+                let moment = row.transfer.effective_at().unwrap_or(row.receipt.timestamp);
+                row.day = Some(calendar.day_of(moment));
+            }
+        }
+        Ok(rows)
+    };
+    dated.into_stream().boxed()
+}
 
 fn transfers(page: Scanned, _: Timestamp) -> Result<Vec<TransferRow>, Error> {
     records(page, |key, record| Ok(Transfer::from_record(&key, &record)?.map(TransferRow::from)))
@@ -109,23 +129,23 @@ const TAGGED_TRANSFERS: Table<TransferRow> = Table {
         ("force", Flag(|it| it.transfer.is_forced())),
         ("up_to", Flag(|it| it.transfer.is_sweep())),
         ("tags", Tags(|it| it.transfer.tags())),
-        (
-            "business_date",
-            Date(|it| Day::of(it.transfer.effective_at().unwrap_or(it.receipt.timestamp))),
-        ),
+        ("business_date", Date(|it| it.day.expect("it is worked out if it is used"))),
         ("tag", Text(|it| it.tag.as_ref().expect("a tagged row has its tag").as_str())),
     ],
-    source: Source::Indexed {
-        look_up: lookups::transfers_by_tag,
-        otherwise: &Source::Scan {
-            key: "payer",
-            kind: ScanKind::Records,
-            read: |page, at| {
-                let all = transfers(page, at)?;
-                let committed = all.iter().filter(|it| it.receipt.status == Status::Committed);
-                Ok(committed.flat_map(TransferRow::for_each_tag).collect())
+    source: Source::Joined {
+        source: &Source::Indexed {
+            look_up: lookups::transfers_by_tag,
+            otherwise: &Source::Scan {
+                key: "payer",
+                kind: ScanKind::Records,
+                read: |page, at| {
+                    let all = transfers(page, at)?;
+                    let committed = all.iter().filter(|it| it.receipt.status == Status::Committed);
+                    Ok(committed.flat_map(TransferRow::for_each_tag).collect())
+                },
             },
         },
+        complete: with_days,
     },
 };
 

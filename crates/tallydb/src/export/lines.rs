@@ -27,7 +27,12 @@ pub(super) const PARALLEL_LOOKUPS: usize = 256;
 pub enum Added {
     /// The first line: the id of the history that the export is of. It has no moment, so that books which have
     /// not changed give the same export again.
-    Export { history: String },
+    /// Books that are not in UTC also have their calendar here.
+    Export {
+        history: String,
+        #[serde(default, skip_serializing_if = "tally_client::Calendar::is_default")]
+        calendar: tally_client::Calendar,
+    },
     /// How the change on the next line was asked for.
     Request(Sent),
     /// This many of the next changes, or of the next records, are of one transaction.

@@ -4,11 +4,12 @@ use std::{
     borrow::Cow,
     fs::File,
     io::{self, BufRead, BufReader, Read, Seek},
+    sync::Arc,
     time::SystemTime,
 };
 
 use serde::{Deserialize, de::IgnoredAny};
-use tally_client::{AtomicBatch, Invalid, Timestamp};
+use tally_client::{AtomicBatch, Calendar, Invalid, Timestamp};
 use tally_ledger::{MAX_LEGS, imported::Decline, pointer::Pointer};
 use tally_types::{Key, Outcome, Value, wire};
 
@@ -23,6 +24,8 @@ const MAX_TOGETHER: usize = MAX_LEGS;
 const MAX_OUTCOME_BYTES: usize = 512;
 
 pub struct ChangeFile {
+    /// The calendar in which its dates are placed.
+    pub calendar: Arc<Calendar>,
     reader: BufReader<File>,
     text: Vec<u8>,
     /// The lines and the bytes that have been read.
@@ -44,6 +47,7 @@ impl ChangeFile {
             file = copy;
         }
         Ok(Self {
+            calendar: Arc::default(),
             version: version(&file)?,
             reader: BufReader::new(file),
             text: Vec::new(),
@@ -92,7 +96,12 @@ impl ChangeFile {
             self.is_of_other_books |=
                 head.timestamp.is_some() || matches!(&*head.kind, "export" | "record" | "end");
             let read = added(&head.kind, &text).and_then(|added| match added {
-                None => parts.add_change(self.number, &text, sent.take().unwrap_or_default()),
+                None => parts.add_change(
+                    self.number,
+                    &text,
+                    sent.take().unwrap_or_default(),
+                    &self.calendar,
+                ),
                 Some(_) if sent.is_some() => Err("must be the change of the request above".into()),
                 Some(Added::Request(request)) => {
                     sent = Some(request);
@@ -180,11 +189,19 @@ impl Parts {
         self.changes.len() + self.records.len()
     }
 
-    fn add_change(&mut self, number: u64, text: &str, sent: Sent) -> Result<(), String> {
-        self.changes.push(Line::parse(number, text, sent).map_err(|it| match &it.field[..] {
-            "body" => it.problem,
-            _ => it.to_string(),
-        })?);
+    fn add_change(
+        &mut self,
+        number: u64,
+        text: &str,
+        sent: Sent,
+        calendar: &Calendar,
+    ) -> Result<(), String> {
+        self.changes.push(Line::parse(number, text, sent, calendar).map_err(
+            |it| match &it.field[..] {
+                "body" => it.problem,
+                _ => it.to_string(),
+            },
+        )?);
         Ok(())
     }
 

@@ -2,12 +2,12 @@
 //!
 //! Each kind takes out of the line the fields that it keeps. Any field that is then left refuses the line.
 
-use std::{collections::BTreeMap, mem, rc::Rc, time::Duration};
+use std::{borrow::Cow, collections::BTreeMap, mem, rc::Rc, time::Duration};
 
-use serde::de::IgnoredAny;
+use serde::{Deserialize, de::IgnoredAny};
 use tally_client::{
-    AccountId, AccountSpec, Capture, CaptureOptions, Change, Hold, Invalid, Leg, PeriodClosing,
-    Portion, Timestamp, Transfer, TransferId, TransferKey,
+    AccountId, AccountSpec, BusinessDate, Calendar, Capture, CaptureOptions, Change, Day, Hold,
+    Invalid, Leg, PeriodClosing, Portion, Timestamp, Transfer, TransferId, TransferKey, parse_date,
 };
 use tally_ledger::{
     check_new_date,
@@ -89,8 +89,61 @@ pub enum Write {
     Nothing,
 }
 
+impl Write {
+    /// The same write as it must be sent to books with this `calendar`. Its line may have given its date as a `plain_day`.
+    fn placed_in(
+        mut self,
+        calendar: &Calendar,
+        plain_day: Option<BusinessDate>,
+    ) -> Result<Self, Invalid> {
+        match &mut self {
+            Self::Transfer(transfer) | Self::Reversal(transfer, _) | Self::Sweep(transfer, ..) => {
+                if let Some(day) = plain_day {
+                    *transfer = transfer.clone().with_date(day)?;
+                }
+                if let Cow::Owned(placed) = transfer.placed_in(calendar)? {
+                    *transfer = placed;
+                }
+            }
+            Self::Capture(.., options) => {
+                let date = plain_day.or(options.date());
+                *options = mem::take(options).with_date(date).placed_in(calendar)?;
+            }
+            Self::Hold(..)
+            | Self::Adjustment(..)
+            | Self::Void
+            | Self::Opening(..)
+            | Self::Change(..)
+            | Self::Period(_)
+            | Self::Batch(_)
+            | Self::Decline(_)
+            | Self::Pointer(_)
+            | Self::Nothing => {}
+        }
+        Ok(self)
+    }
+}
+
+/// The `effective_at` of a line, which has been read as `date`, if it was written as a plain day.
+fn plain_day(line: &str, date: Timestamp) -> Option<BusinessDate> {
+    #[derive(Deserialize)]
+    struct Dated {
+        effective_at: String,
+    }
+    if Day::of(date).start() != date {
+        return None;
+    }
+    let date = parse_date(&serde_json::from_str::<Dated>(line).ok()?.effective_at).ok()?;
+    matches!(date, BusinessDate::Day(_)).then_some(date)
+}
+
 impl Line {
-    pub fn parse(number: u64, text: &str, sent: Sent) -> Result<Self, Invalid> {
+    pub fn parse(
+        number: u64,
+        text: &str,
+        sent: Sent,
+        calendar: &Calendar,
+    ) -> Result<Self, Invalid> {
         let mut fields = Fields(text.parse()?, sent);
         fields.0.metadata = fields.0.metadata.take().map(metadata::as_sent);
         if let Some(text) = fields.1.text.take() {
@@ -107,7 +160,8 @@ impl Line {
         let is_dated = fields.0.effective_at.is_some();
         let is_sweep = fields.0.up_to == Some(true);
         let hold = fields.hold()?;
-        let write = fields.write(hold.as_deref())?;
+        let plain_day = fields.0.effective_at.and_then(|date| plain_day(text, Timestamp(date)));
+        let write = fields.write(hold.as_deref())?.placed_in(calendar, plain_day)?;
         fields.refuse_the_rest()?;
         Ok(Self { number, write, timestamp, is_dated, is_sweep, hold })
     }
@@ -277,6 +331,7 @@ impl Fields {
             force: self.0.force.take() == Some(true),
             metadata: self.0.metadata.take(),
             effective_at: self.business_date()?,
+            effective_day: None,
         };
         let own_id = (id != *hold).then_some(id);
         Ok(Write::Capture(Capture::new(own_id, is_final)?, portion, options))

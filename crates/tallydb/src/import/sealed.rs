@@ -1,8 +1,8 @@
 //! What only an export needs: the check of its seal, and the row that keeps the books to it.
 
 use sha2::{Digest, Sha256};
-use tally_client::{Client, Cluster, Error, Invalid, Via, When, with_retries};
-use tally_ledger::imported::Origin;
+use tally_client::{Calendar, Client, Cluster, Error, Invalid, Via, When, with_retries};
+use tally_ledger::imported::{Origin, Source};
 
 use super::file::ChangeFile;
 use crate::{
@@ -11,9 +11,11 @@ use crate::{
 };
 
 /// Reads all of a file that begins as an export does, and fails unless it is one, whole and unchanged.
-pub fn verify(file: &mut ChangeFile) -> anyhow::Result<Option<Origin>> {
+pub fn verify(file: &mut ChangeFile) -> anyhow::Result<Option<(Origin, Calendar)>> {
     let Some(Ok(mut last)) = file.next_text()? else { return Ok(None) };
-    let Ok(Added::Export { history }) = serde_json::from_str(&last) else { return Ok(None) };
+    let Ok(Added::Export { history, calendar }) = serde_json::from_str(&last) else {
+        return Ok(None);
+    };
     let (mut seal, mut contents, mut count) = (Seal::default(), 0u128, 0);
     while let Some(next) = file.next_text()? {
         let next = next.map_err(|it| damaged(&format!("line {} {it}", file.number())))?;
@@ -28,7 +30,10 @@ pub fn verify(file: &mut ChangeFile) -> anyhow::Result<Option<Origin>> {
     let problem = match serde_json::from_str::<Added>(&last) {
         Ok(end) if end == seal.into_line() => {
             let contents = contents.to_le_bytes();
-            return Ok(Some(Origin { history, contents, is_finished: false }));
+            return Ok(Some((
+                Origin { history, contents, is_finished: false },
+                calendar.checked()?,
+            )));
         }
         Ok(Added::End { lines, .. }) if lines != count => {
             format!("it was sealed after {lines} lines and has {count}, so it was cut or spliced")
@@ -44,6 +49,32 @@ pub fn verify(file: &mut ChangeFile) -> anyhow::Result<Option<Origin>> {
 fn damaged(problem: &str) -> Invalid {
     let advice = "Nothing was imported. Use all that one `tallydb export` printed, unchanged";
     Invalid::new("the export is not whole", format!("{problem}. {advice}"))
+}
+
+/// Gives an export's `calendar` to books that nobody has written to, and refuses books that have another. This comes before
+/// [`begin`], so that no client can settle them on UTC while they are the export's.
+pub async fn adopt(client: &Client, calendar: &Calendar) -> anyhow::Result<()> {
+    let own = with_retries(|| async {
+        let source = client.cluster().call(Source::request(When::Now), Via::Route).await?;
+        if Source::from_response(source)?.is_none()
+            && contents::is_empty(client, client.clock().await?.latest).await?
+        {
+            return client.adopt_calendar(calendar).await;
+        }
+        client.calendar().await
+    });
+    let own = own.await?;
+    if *own == *calendar {
+        return Ok(());
+    }
+    let rules = if own.zone() == calendar.zone() { ", by other rules" } else { "" };
+    let problem = format!(
+        "its days are in {}, and the cluster's in {}{rules}. Nothing was imported. Import it into a new \
+         cluster, founded with no `--day-zone`: an export brings its own",
+        calendar.zone(),
+        own.zone(),
+    );
+    Err(Invalid::new("the export does not fit the cluster", problem).into())
 }
 
 /// Gives empty books to this export, unless they have it already. Returns their row, if lines may be missing.

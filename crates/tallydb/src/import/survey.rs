@@ -49,6 +49,7 @@ pub async fn survey(
     let (mut earlier, mut planner) = (Earlier::default(), Planner::default());
     let (mut holds, mut of_holds, mut latest) = (Holds::default(), Vec::new(), Timestamp::ZERO);
     let follows_other_files = !is_export && !with_retries(|| client.history()).await?.is_blank;
+    let calendar = file.calendar.clone();
     let (began, mut opened_elsewhere) = (clock.now(), Set::default());
     while problems.len() < MAX_PROBLEMS
         && let Some(line) = file.next_line()?
@@ -66,7 +67,7 @@ pub async fn survey(
             latest = latest.max(line.timestamp);
             let fits_hold = holds.add(&mut line);
             planner.add(&line);
-            earlier.add(&line, clock).and(fits_hold).map_err(|it| it.to_string())?;
+            earlier.add(&line, clock, &calendar).and(fits_hold).map_err(|it| it.to_string())?;
             if follows_other_files {
                 opened_elsewhere
                     .extend(rounds::accounts(&line).filter(|it| !earlier.has_opened(*it)));
@@ -227,7 +228,12 @@ impl Earlier {
         self.claims.contains_key(&self.hash(&Claim::Account(account)))
     }
 
-    fn add(&mut self, line: &Line, clock: Clock) -> Result<(), Invalid> {
+    fn add(
+        &mut self,
+        line: &Line,
+        clock: Clock,
+        calendar: &tally_client::Calendar,
+    ) -> Result<(), Invalid> {
         for claim in claims(line) {
             if let Some(earlier) = self.claims.insert(self.hash(&claim), line.number) {
                 return Err(claim.taken_by(earlier));
@@ -243,9 +249,7 @@ impl Earlier {
             {
                 Err(Invalid::new("credit_limit", "cannot go with `allow_negative`"))
             }
-            Write::Period(closing) if closing.through.end() >= clock.now() => {
-                Err(Invalid::new("through", "must be a day that has ended, in UTC"))
-            }
+            Write::Period(closing) => closing.check_has_ended_by(clock.now(), calendar),
             _ => Ok(()),
         }
     }

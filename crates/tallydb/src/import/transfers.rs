@@ -138,7 +138,8 @@ async fn foresee(client: &Client<impl Cluster>, transfer: &Transfer) -> Result<S
     if let Some(date) = transfer.effective_at() {
         let last =
             client.cluster().call(PeriodClosing::last_request(When::Now), Via::Route).await?;
-        if PeriodClosing::last(last)?.value.is_some_and(|day| date <= day.end()) {
+        let day = client.calendar().await?.day_of(date);
+        if PeriodClosing::last(last)?.value.is_some_and(|closed| day <= closed) {
             return Ok(Status::Declined {
                 account: transfer.payer(),
                 reason: Reason::PeriodClosed,

@@ -10,6 +10,7 @@ mod changes;
 mod commands;
 mod costly_calls;
 mod dates;
+mod day_zone;
 mod deploy;
 mod dev;
 mod forgery;

@@ -21,7 +21,7 @@ impl Cluster {
     }
 
     #[track_caller]
-    fn printed(&self, words: &[&str]) -> String {
+    pub(crate) fn printed(&self, words: &[&str]) -> String {
         let output = self.output_of(words);
         assert!(output.status.success(), "{output:?}");
         String::from_utf8(output.stdout).unwrap()
@@ -47,7 +47,7 @@ impl Cluster {
     }
 
     /// Runs a command on a file with this text. Returns its exit code, and all that it printed.
-    fn run_on(&self, words: &[&str], text: &[u8]) -> (i32, String) {
+    pub(crate) fn run_on(&self, words: &[&str], text: &[u8]) -> (i32, String) {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, text).unwrap();
         let output = self.output_of(&[words, &[file.path().to_str().unwrap()]].concat());

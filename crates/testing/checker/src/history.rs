@@ -68,6 +68,8 @@ pub enum Op {
     Index(Box<crate::IndexOp>),
     /// A request was refused as invalid, which no retry should change. Its sending has an operation of its own.
     Invalid(Box<Request>),
+    /// The books count their days in this zone, and not in UTC. See [`Zone::apply`](crate::Zone::apply).
+    Zone(crate::Zone),
 }
 
 /// A transfer, a hold, or a capture that has an id of its own.
@@ -102,6 +104,8 @@ pub struct Links {
     pub sweeps: Option<bool>,
     /// The day of its business date, counted from 1970.
     pub day: Option<u32>,
+    /// That date, if it was a moment. Its day is then the one in UTC, until a [zone](crate::Zone::apply) has been applied.
+    pub effective_at: Option<u64>,
 }
 
 /// What the change feed said took effect above one timestamp, and up to another.

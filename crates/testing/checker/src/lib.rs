@@ -55,6 +55,7 @@ mod stages;
 mod step;
 mod survey;
 mod team;
+mod zone;
 
 pub use command::{Args, run};
 pub use file::{HistoryFile, Recorder, append, read_file};
@@ -63,6 +64,7 @@ pub use indexes::{IndexOp, Scope};
 pub use report::{Counts, LatestStart, Promise, Report, Violation};
 pub use stages::{check_file, check_shared};
 pub use team::{Team, receive, send};
+pub use zone::Zone;
 
 use crate::{replay::Replay, step::Step, survey::Survey};
 

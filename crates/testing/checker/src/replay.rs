@@ -128,6 +128,7 @@ impl Replay {
         crate::indexes::check(&survey.index_ops, &mut survey.report);
         let Survey {
             dated,
+            zone,
             report,
             baseline,
             inherited,
@@ -154,7 +155,7 @@ impl Replay {
             linked: Linked::new(originals),
             tied: HashMap::default(),
             feeds: Feeds::default(),
-            dates: Dates::new(dated),
+            dates: Dates::new(dated, zone.unwrap_or_default()),
             links: Links::default(),
             swept: HashMap::default(),
             invalid,

@@ -27,7 +27,7 @@ impl Op {
                 !matches!(outcome, Outcome { declined: Some(_), blamed: None, .. })
             }
             Transfer { .. } | Lookup { .. } | Open { .. } | Read { .. } | Statement { .. } => true,
-            Audit { .. } | Baseline { .. } | Untouched { .. } => true,
+            Audit { .. } | Baseline { .. } | Untouched { .. } | Zone(_) => true,
             Act { .. } | Seen { .. } | Feed(_) | Send { .. } | Find { .. } => false,
             Sequence { .. } | Index(_) | Invalid(_) => false,
         }

@@ -30,6 +30,7 @@ pub struct Survey {
     pub originals: Vec<TransferId>,
     /// The accounts that are read by business date.
     pub dated: Vec<u64>,
+    pub zone: Option<crate::Zone>,
     /// Each with its start and its end.
     pub index_ops: Vec<(u64, u64, IndexOp)>,
     /// The requests that were refused as invalid.
@@ -143,6 +144,7 @@ impl Survey {
                 assertion(after.saturating_add(1), 0, Assertion::Feed(page));
             }
             Op::Index(op) => self.index_ops.push((start, end, *op)),
+            Op::Zone(zone) => self.zone = Some(zone),
             Op::Invalid(request) => self.invalid.push(*request),
             Op::Baseline { timestamp, accounts } => {
                 self.baseline = self.baseline.max(Some(timestamp));
@@ -181,6 +183,7 @@ impl Survey {
         Self {
             report: take(&mut self.report),
             originals: take(&mut self.originals),
+            zone: self.zone.take(),
             dated: take(&mut self.dated),
             index_ops: take(&mut self.index_ops),
             invalid: take(&mut self.invalid),
@@ -198,6 +201,7 @@ impl Survey {
         self.tainted.extend(other.tainted);
         self.originals.extend(other.originals);
         self.dated.extend(other.dated);
+        self.zone = self.zone.take().or(other.zone);
         self.invalid.extend(other.invalid);
     }
 }

@@ -189,7 +189,8 @@ impl Manifest {
             fs::remove_dir_all(&founders[0].data_dir)?;
         }
         let config = Config { cluster: String::new(), ..self.config(&founders[0], founders) };
-        self.cluster = tally_server::init("lab", config)?;
+        self.cluster =
+            tally_server::init("lab", &tally_server::calendar_of(self.day_zone())?, config)?;
         // A boot token's path depends on the cluster's name.
         for index in 0..self.nodes.len() {
             self.nodes[index].boot_token = self.boot_token(self.nodes[index].id);

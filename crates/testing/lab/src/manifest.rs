@@ -58,6 +58,9 @@ pub struct Manifest {
     /// How long users' own keys keep their old versions.
     #[serde(with = "humantime_serde")]
     pub retention: Duration,
+    /// The time zone that its ledger was founded with, if any.
+    #[serde(default)]
+    pub day_zone: Option<String>,
     /// The archive's URL, unless it is the lab's own directory `archive`.
     #[serde(default)]
     pub archive: Option<String>,

@@ -51,6 +51,9 @@ pub struct Options {
     /// The age at which it moves, by default to DIR/archive [default: 1h, or as before]
     #[arg(long, value_parser = parse_duration)]
     pub archive_after: Option<Duration>,
+    /// The time zone in which the ledger counts its days, for good, such as America/New_York [default: UTC, or as before]
+    #[arg(long, value_name = "ZONE", value_parser = tally_server::calendar_of)]
+    pub day_zone: Option<tally_client::Calendar>,
     /// TLS and tokens, from now on. lab.json gets the authority, and a token for each role
     // Gains a test of TLS and tokens, a gain that was not measured. Off so that any client can
     // connect with no set-up; it cost 1.8% more CPU on average. Turn it on to test access, or what
@@ -114,6 +117,7 @@ impl Manifest {
             distances: Vec::new(),
             uncertainty: Duration::from_millis(4),
             retention: Config::default().retention,
+            day_zone: options.day_zone.as_ref().map(|calendar| calendar.zone().into()),
             archive: None,
             archive_after: None,
             memory_mib: (half_of_memory / usize::from(nodes)).clamp(128, 4096),
@@ -130,11 +134,20 @@ impl Manifest {
         Ok((manifest, sockets))
     }
 
+    pub(crate) fn day_zone(&self) -> &str {
+        self.day_zone.as_deref().unwrap_or("UTC")
+    }
+
     /// Takes the options, and ends every fault.
     pub(crate) fn reshape(&mut self, options: Options) -> anyhow::Result<()> {
         let existing = self.nodes.len() as u16;
         let nodes = options.nodes.unwrap_or(existing);
         ensure!(nodes >= existing, "this lab has {existing} nodes, and cannot shrink");
+        let day_zone = self.day_zone();
+        ensure!(
+            options.day_zone.as_ref().is_none_or(|wanted| wanted.zone() == day_zone),
+            "this lab was founded with days in {day_zone}, and that cannot change"
+        );
         let same_zones = options.zones.is_none_or(|zones| zones.min(existing) == self.zones);
         ensure!(same_zones, "this lab has {} zones, and that cannot change", self.zones);
         if !options.regions.is_empty() {

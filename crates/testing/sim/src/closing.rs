@@ -102,7 +102,7 @@ impl World {
         if !self.is_settled() {
             // A wrong answer is the worse finding, and a replica that has diverged never settles.
             // Some outcomes are still unknown, so only a contradiction between definite answers counts.
-            let report = tally_checker::check(self.history.borrow().to_check());
+            let report = tally_checker::check(self.history.borrow().to_check(&self.layout.zone));
             assert!(report.broken(Promise::Durability) == 0, "the history is wrong: {report}");
         }
         self.assert_settled();
@@ -110,7 +110,7 @@ impl World {
         self.finish(close_books(client.clone())).expect("a healed cluster answers");
         let all = self.finish(Extract::closing(client.clone())).expect("a healed cluster answers");
         self.finish(feed::read_all(client.clone())).expect("a healed cluster answers");
-        let report = tally_checker::check(self.history.borrow().to_check());
+        let report = tally_checker::check(self.history.borrow().to_check(&self.layout.zone));
         assert!(report.passed(), "the history is wrong: {report}");
         all.verify(&client);
         self.verify_archive(&all);

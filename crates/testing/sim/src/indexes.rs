@@ -302,7 +302,7 @@ impl User<'_> {
         }
         let transfer = Transfer::new(id, legs)?;
         let mut op = AccountOp::Payment(PaymentOp::Send(with_tags(transfer).into()));
-        let date = self.rng.chance(0.3).then(|| self.date());
+        let date = self.rng.chance(0.3).then(|| tally_client::BusinessDate::At(self.date()));
         op.date(|_| date);
         self.recording.run_account_op(&op).await.map(drop)
     }

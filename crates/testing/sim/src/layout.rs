@@ -36,6 +36,8 @@ pub struct Layout {
     pub archive_after: Option<Duration>,
     /// The true time at which the run begins.
     pub start: Timestamp,
+    /// The time zone that the books are founded with.
+    pub zone: tally_checker::Zone,
     /// Whether calls go through relays, as they do in a large cluster.
     pub relays: bool,
     /// Every node's limits.
@@ -45,6 +47,14 @@ pub struct Layout {
 }
 
 impl Layout {
+    /// The calendar of its [zone](Self::zone).
+    pub fn calendar(&self) -> tally_client::Calendar {
+        if self.zone.0.is_empty() {
+            return Default::default();
+        }
+        tally_client::Calendar::new("Simulated", self.zone.0.clone()).expect("a sound zone")
+    }
+
     /// The name of the cluster that a world begins with.
     pub const CLUSTER: &str = "first";
     /// Sizes that a few plain transfers exceed.
@@ -69,6 +79,7 @@ impl Layout {
             retention: Duration::from_secs(3600),
             archive_after: None,
             start: START_TIME,
+            zone: Default::default(),
             relays: false,
             limits: Limits::default(),
             // Placement would gain splits and moves, which was not measured here. It is off so that
@@ -138,6 +149,7 @@ impl Layout {
             retention: ms(rng.pick(&[1000, 1000, 3000, 3_600_000])),
             archive_after: None,
             start: START_TIME,
+            zone: Default::default(),
         };
         if layout.voters == 1 {
             // A cluster of one never grows.

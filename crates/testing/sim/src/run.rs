@@ -135,10 +135,27 @@ impl Plan {
     }
 
     /// The same plan, but many requests have business dates or read by them, and a day ends during the run.
+    /// Most such runs have a time zone, whose offset may change at that very midnight.
     pub fn with_dates(mut self) -> Self {
-        let midnight = tally_client::Day::of(self.layout.start).end().next();
+        let today = tally_client::Day::of(self.layout.start);
+        let hour = |hours: i64| (i64::from(today.number()) * 24 + hours) * 3600;
+        let zones: [&[(i64, i32)]; 6] = [
+            &[],
+            &[(0, 9 * 3600)],
+            &[(0, -5 * 3600), (hour(-41), -4 * 3600)],
+            &[(0, 5 * 3600 + 2700), (hour(-20), 4 * 3600 + 2700)],
+            // Midnight is skipped, or the hour before it comes twice.
+            &[(0, -5 * 3600), (hour(29), -4 * 3600)],
+            &[(0, -2 * 3600), (hour(26), -3 * 3600)],
+        ];
+        let zone = tally_checker::Zone(self.rng.pick(&zones).to_vec());
+        // Books in a zone are never blank, and blankness is how an invariant knows that voters in one region took no write.
+        if !self.layout.are_confined(&self.layout.founders()) {
+            self.layout.zone = zone;
+        }
+        let midnight = self.layout.calendar().end_of(today).next();
         (self.layout.start, self.workload.dates_around) =
-            (midnight - Duration::from_secs(7), Some(midnight));
+            (midnight - Duration::from_secs(7), Some((today, midnight)));
         self.workload.payments = self.workload.payments.max(0.3);
         self.workload.largest = self.workload.largest.min(1000);
         self

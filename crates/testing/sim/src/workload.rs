@@ -4,7 +4,7 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use futures::future::join_all;
 use tally_client::{
-    AccountId, Currency, Day, Leg, NewAccount, PeriodClosing, Transfer, TransferId,
+    AccountId, BusinessDate, Currency, Day, Leg, NewAccount, PeriodClosing, Transfer, TransferId,
 };
 use tally_types::{Timestamp, When};
 use tally_workload::recorder::{
@@ -45,7 +45,7 @@ pub struct Workload {
     /// The share that are a card issuer's: adjustments, disputes, forced transfers, sweeps and the like.
     pub cards: f64,
     /// If requests have business dates, a midnight that those lie around.
-    pub dates_around: Option<Timestamp>,
+    pub dates_around: Option<(Day, Timestamp)>,
 }
 
 impl Workload {
@@ -158,9 +158,21 @@ async fn perform(generator: Rc<RefCell<Generator>>, mut action: Action) {
     }
 }
 
-/// The start of one of eight days, of which the fifth ends at `midnight`.
-fn date_near(midnight: Timestamp, number: u64) -> Timestamp {
-    midnight + Duration::from_hours(24 * number) - Duration::from_hours(24 * 5)
+/// One of eight days, of which the fifth is `today`.
+fn day_near(today: Day, number: u64) -> Day {
+    Day::of(today.start() + Duration::from_hours(24 * number) - Duration::from_hours(24 * 4))
+}
+
+/// The date that goes with an id, if any: one of those days, or a moment on either side of one's start.
+fn date_of(id: &TransferId, today: Day, midnight: Timestamp) -> Option<BusinessDate> {
+    let hash = id.as_bytes().iter().map(|byte| u64::from(*byte)).sum::<u64>();
+    let number = Some(hash % 13).filter(|number| *number < 8)?;
+    let start = midnight + Duration::from_hours(24 * number) - Duration::from_hours(24 * 5);
+    Some(match hash % 3 {
+        0 => BusinessDate::Day(day_near(today, number)),
+        1 => BusinessDate::At(start),
+        _ => BusinessDate::At(start.previous()),
+    })
 }
 
 /// Draws each next action.
@@ -192,14 +204,15 @@ impl Generator {
     }
 
     fn action(&mut self, time: Timestamp) -> Action {
-        let Some(midnight) = self.shape.dates_around else { return self.undated_action(time) };
-        let (account, day) =
-            (self.account(), Day::of(date_near(midnight, self.rng.between(0..=7))));
+        let Some((today, midnight)) = self.shape.dates_around else {
+            return self.undated_action(time);
+        };
+        let (account, day) = (self.account(), day_near(today, self.rng.between(0..=7)));
         let dated = match self.rng.between(0..=99) {
             // The days are closed one after another, so that closings keep meeting transfers.
             0 if time > midnight - Duration::from_secs(4) => {
                 let latest = (time - (midnight - Duration::from_secs(4))).as_secs() / 2;
-                let through = Day::of(date_near(midnight, self.rng.between(0..=latest.min(4))));
+                let through = day_near(today, self.rng.between(0..=latest.min(4)));
                 DatedOp::Close(PeriodClosing { id: self.lend().id().clone(), through })
             }
             1..=6 => DatedOp::Balance(account, day, self.when(time)),
@@ -214,10 +227,7 @@ impl Generator {
                 let mut action = self.undated_action(time);
                 if let Action::AccountOp(op) = &mut action {
                     // A retry must be the same request, so the date follows from the id.
-                    let number = |id: &TransferId| {
-                        id.as_bytes().iter().map(|byte| u64::from(*byte)).sum::<u64>() % 13
-                    };
-                    op.date(|id| (number(id) < 8).then(|| date_near(midnight, number(id))));
+                    op.date(|id| date_of(id, today, midnight));
                 }
                 return action;
             }

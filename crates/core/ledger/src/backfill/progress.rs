@@ -112,11 +112,14 @@ impl Progress {
         }
     }
 
+    pub(crate) fn to_value(&self) -> Value {
+        Value::new(&wire::encode(self))
+    }
+
     /// The compare-and-swap that stores it in place of `old`.
     pub fn replacing(&self, old: Option<&Self>) -> Request {
-        let encode = |progress: &Self| Value::new(&wire::encode(progress));
-        let expect = old.map_or(Expect::Absent, |old| Expect::Value(encode(old)));
-        let action = Action::Put { value: encode(self), minimum: 0 };
+        let expect = old.map_or(Expect::Absent, |old| Expect::Value(old.to_value()));
+        let action = Action::Put { value: self.to_value(), minimum: 0 };
         DataRequest::Write(Box::new(Op { key: keys::backfill(), expect, action })).into()
     }
 }

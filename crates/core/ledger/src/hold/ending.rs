@@ -29,13 +29,14 @@ use tally_types::{
 
 use super::{Hold, HoldTerms, Placed, done_by, record, terms::leg_field};
 use crate::{
-    AccountId, CaptureOptions, Difference, Error, Invalid, Leg, Reason, Receipt, Status, Tagged,
-    Transfer, TransferId, check_metadata, check_new_date,
+    AccountId, BusinessDate, Calendar, CaptureOptions, Difference, Error, Invalid, Leg, Reason,
+    Receipt, Status, Tagged, Transfer, TransferId, check_metadata, check_new_date,
     keys::{self, Allowance, Step},
     memo::{Adjusted, EndingMemo, Extras, Memo},
     metadata, pointer,
     receipt::Blame,
     retry,
+    transfer::check_local_day,
 };
 
 /// The most named captures that one hold can have.
@@ -89,6 +90,31 @@ impl Capture {
 }
 
 impl CaptureOptions {
+    /// The same options, with this business date or none.
+    pub fn with_date(self, date: Option<BusinessDate>) -> Self {
+        let (effective_at, effective_day) = match date {
+            None => (None, None),
+            Some(BusinessDate::At(moment)) => (Some(moment), None),
+            Some(BusinessDate::Day(day)) => (None, Some(day)),
+        };
+        Self { effective_at, effective_day, ..self }
+    }
+
+    /// Its business date, if it has one.
+    pub fn date(&self) -> Option<BusinessDate> {
+        self.effective_at.map(BusinessDate::At).or(self.effective_day.map(BusinessDate::Day))
+    }
+
+    /// The same options as they must be sent to books that have this `calendar`.
+    pub fn placed_in(self, calendar: &Calendar) -> Result<Self, Invalid> {
+        let Some(date) = self.date() else { return Ok(self) };
+        let (moment, effective_day) = calendar.place(date)?;
+        if self.effective_day.is_some_and(|day| day != calendar.day_of(moment)) {
+            return Err(Invalid::new("effective_day", "is not the day of `effective_at`"));
+        }
+        Ok(Self { effective_at: Some(moment), effective_day, ..self })
+    }
+
     fn check(&self, capture: &Capture, is_rest: bool) -> Result<(), Invalid> {
         if self.over && is_rest {
             return Err(Invalid::new("over", "needs `amount` or `legs`"));
@@ -98,6 +124,7 @@ impl CaptureOptions {
         }
         let text = self.metadata.as_deref().unwrap_or_default();
         check_metadata(text).and_then(|()| metadata::check(text))?;
+        check_local_day(self.effective_at, self.effective_day)?;
         self.effective_at.map_or(Ok(()), check_new_date)
     }
 }
@@ -141,7 +168,8 @@ impl HoldTerms {
         };
         let is_rest = *portion == Portion::Whole;
         // A retry may have any metadata and date, so those are left to `fitness`.
-        let identity = CaptureOptions { metadata: None, effective_at: None, ..options };
+        let identity =
+            CaptureOptions { metadata: None, effective_at: None, effective_day: None, ..options };
         let ending = HoldEnding { amounts, capture, is_rest, options: identity, ..self.void() };
         let mut ending = HoldEnding { options, ..ending.checked()? };
         ending.excess = ending.exceeded().map(|leg| not_within(portion, &leg));
@@ -335,7 +363,8 @@ impl HoldEnding {
             effective_at: options.effective_at,
             ..held.extras.as_deref().cloned().unwrap_or_default()
         };
-        extras.options.is_forced = options.force;
+        (extras.options.is_forced, extras.options.local_day) =
+            (options.force, options.effective_day);
         extras.options.is_tallied = options.effective_at.is_some();
         (!self.is_void()).then(|| {
             held.part(self.id().clone(), self.taken(), options.metadata.as_deref(), extras)

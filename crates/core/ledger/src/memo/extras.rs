@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tally_types::Timestamp;
 
-use crate::{AccountId, Leg, Reference, Tag, TransferId, TransferKey};
+use crate::{AccountId, Day, Leg, Reference, Tag, TransferId, TransferKey};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Extras {
@@ -19,6 +19,9 @@ pub(crate) struct Extras {
     /// The payer, if the transfer is an [excerpt](crate::excerpt).
     #[serde(skip)]
     pub outside_payer: Option<AccountId>,
+    /// Whether its date is a plain day that no calendar has placed yet. `effective_at` is then that day's start in UTC.
+    #[serde(skip)]
+    pub is_plain_day: bool,
     /// Format 9 has fixed the encoding of the rest, so a memo has these apart.
     #[serde(skip)]
     pub options: Options,
@@ -35,6 +38,9 @@ pub(crate) struct Options {
     /// The accounts that a reversal credits, and that its original credited too. Their debits have
     /// allowances of their own.
     pub two_sided: Vec<AccountId>,
+    /// The day of its date in the ledger's calendar, unless that is its day in UTC. A memo has this apart.
+    #[serde(skip)]
+    pub local_day: Option<Day>,
 }
 
 /// What a reversal quotes of its original.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tally_types::{Timestamp, Value};
 
-use crate::{AccountId, AccountName, TransferId};
+use crate::{AccountId, AccountName, Day, TransferId};
 
 /// The memo of a hold.
 #[derive(Debug)]
@@ -41,6 +41,10 @@ pub struct CaptureOptions {
     pub metadata: Option<String>,
     /// Its business date.
     pub effective_at: Option<Timestamp>,
+    /// Its business date as a plain day, in place of `effective_at`. Once a [calendar](crate::Calendar) has placed the date, this
+    /// is the day of `effective_at`, unless that is its day in UTC.
+    #[serde(skip)]
+    pub effective_day: Option<Day>,
 }
 
 /// The memo of an adjustment. It begins with the hold, and the terms that it replaces.

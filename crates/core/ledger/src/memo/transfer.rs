@@ -4,7 +4,8 @@
 //! twice the number of legs plus one if they name their currencies; the legs, as variable-length
 //! integers; and then the metadata, to the end or to [`END_OF_METADATA`]. If the legs name no
 //! currencies, the last leg has no amount, since they sum to zero. A transfer that has [`Extras`]
-//! has a one and those in front, or a two if their [options](Extras::options) follow them. That of a sweep ends
+//! has a one and those in front, or a two if their [options](Extras::options) follow them. A second two, and the day, come before the extras
+//! of one that has a [local day](Options::local_day). That of a sweep ends
 //! with the amount that moved, in eight bytes. An [excerpt](crate::excerpt) starts with a three.
 
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,8 @@ use crate::{AccountId, Currency, Invalid, Leg, MAX_LEGS, leg::Legs};
 const HAS_EXTRAS: u8 = 1;
 const HAS_OPTIONS: u8 = 2;
 const IS_EXCERPT: u8 = 3;
+/// Extras begin with a zero or a one.
+const HAS_LOCAL_DAY: u8 = 2;
 
 /// The memo of a transfer, not yet decoded. Most readers need only know that a transfer is plain.
 #[derive(Clone, Copy, Debug)]
@@ -133,6 +136,8 @@ pub(crate) fn encode_transfer(
         Vec::new()
     } else if extras.options == Options::default() {
         wire::encode(&(HAS_EXTRAS, extras))
+    } else if let Some(day) = extras.options.local_day {
+        wire::encode(&(HAS_OPTIONS, HAS_LOCAL_DAY, day, extras, &extras.options))
     } else {
         wire::encode(&(HAS_OPTIONS, extras, &extras.options))
     };
@@ -206,12 +211,18 @@ fn decode_currency(bytes: &mut &[u8]) -> Option<Currency> {
 /// Takes the extras off the front of a memo that has some. They may turn out to be only padding.
 fn take_extras(memo: &mut &[u8]) -> Option<Option<Box<Extras>>> {
     let has_options = memo.split_off_first() == Some(&HAS_OPTIONS);
+    let mut local_day = None;
+    if has_options && let Some(rest) = memo.strip_prefix(&[HAS_LOCAL_DAY]) {
+        *memo = rest;
+        local_day = Some(wire::take(memo).ok()?);
+    }
     let mut extras: Box<Extras> = wire::take(memo).ok()?;
     if has_options && extras.reversal.is_some() {
-        extras.options = wire::take(memo).ok()?;
+        extras.options = Options { local_day, ..wire::take(memo).ok()? };
     } else if has_options {
         let (tags, is_forced, is_tallied, sweep, two_sided) = wire::take(memo).ok()?;
-        extras.options = Options { tags, is_forced, is_tallied, sweep, two_sided: Vec::new() };
+        extras.options =
+            Options { tags, is_forced, is_tallied, sweep, two_sided: Vec::new(), local_day };
         // Format 10 stored any such list that a client sent. It means nothing, and a capture must not copy it.
         if two_sided > 0 {
             skip_varints(memo, two_sided)?;

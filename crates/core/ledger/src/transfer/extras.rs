@@ -10,7 +10,7 @@ use tally_types::{Action, Expect, Op, Timestamp, Value};
 
 use super::Transfer;
 use crate::{
-    Invalid, Leg, Reason, Reference, TransferId, TransferKey, keys,
+    Day, Invalid, Leg, Reason, Reference, TransferId, TransferKey, keys,
     memo::{Extras, Options, Sweep},
     receipt::Blame,
     tag,
@@ -30,6 +30,7 @@ impl Transfer {
         check_date(date).or_else(|_| check_new_date(date))?;
         let extras = self.extras.get_or_insert_default();
         (extras.effective_at, extras.options.is_tallied) = (Some(date), true);
+        (extras.is_plain_day, extras.options.local_day) = (false, None);
         Ok(self)
     }
 
@@ -69,7 +70,7 @@ impl Transfer {
         self.extras.as_ref()?.reference.as_ref()
     }
 
-    /// Its business date, if it has one.
+    /// Its business date, if it has one. A [plain day](Self::with_date) shows as its start in UTC, until it has been sent.
     pub fn effective_at(&self) -> Option<Timestamp> {
         self.extras.as_ref()?.effective_at
     }
@@ -99,10 +100,18 @@ impl Transfer {
     pub(crate) fn check_sent(&self) -> Result<(), Invalid> {
         self.fitness()?;
         let Some(extras) = &self.extras else { return Ok(()) };
-        // A memo has no `hold`, and `fitness` refuses an `outside_payer`.
-        let Extras { reference, reversal, effective_at, batch, hold: _, outside_payer: _, options } =
-            (**extras).clone();
-        let Options { tags, is_forced, is_tallied: _, sweep, two_sided } = options;
+        // A memo has no `hold` and no plain day, and `fitness` refuses an `outside_payer`.
+        let Extras {
+            reference,
+            reversal,
+            effective_at,
+            batch,
+            hold: _,
+            outside_payer: _,
+            is_plain_day: _,
+            options,
+        } = (**extras).clone();
+        let Options { tags, is_forced, is_tallied: _, sweep, two_sided, local_day } = options;
         let mut honest = Self::new(self.id().clone(), self.asked_legs().iter().copied())?
             .with_metadata(self.metadata())?
             .with_tags(tags)?;
@@ -115,9 +124,9 @@ impl Transfer {
         if is_forced {
             honest = honest.forced()?;
         }
-        // A reversal's `Premise` works out its two fields, and a batch each of its memberships.
+        // A `Premise` works out the local day and a reversal's two fields, and a batch each of its memberships.
         let own = honest.extras.get_or_insert_default();
-        own.batch = batch;
+        (own.batch, own.options.local_day) = (batch, local_day);
         if reversal.is_some() {
             (own.reversal, own.options.two_sided) = (reversal, two_sided);
         }
@@ -163,8 +172,23 @@ impl Extras {
     /// a reversal quotes its original correctly is left to its [`Premise`](crate::Premise).
     pub fn check(&self) -> Result<(), Invalid> {
         tag::check(&self.options.tags)?;
+        check_local_day(self.effective_at, self.options.local_day)?;
         self.effective_at.map_or(Ok(()), check_date)
     }
+}
+
+/// Checks that some calendar could have put this `date` on this `local_day`, if there is one.
+pub(crate) fn check_local_day(
+    date: Option<Timestamp>,
+    local_day: Option<Day>,
+) -> Result<(), Invalid> {
+    if local_day.is_some_and(|day| !date.is_some_and(|date| day.is_beside(date))) {
+        return Err(Invalid::new(
+            "effective_day",
+            "is not what a calendar makes of `effective_at`",
+        ));
+    }
+    Ok(())
 }
 
 /// The bounds are those of a signed count of nanoseconds, which is how SQL shows a time.

@@ -1,9 +1,9 @@
 //! A transaction that is ready to be sent, and how it can end.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use crate::{
-    Error, Invalid, Receipt, Status, Transfer,
+    Calendar, Error, Invalid, Receipt, Status, Transfer,
     memo::{
         self,
         general::{self, KeysWritten},
@@ -68,6 +68,15 @@ impl Commit {
         transaction.ops.splice(first_claim..first_claim, ops);
         transaction.scanned = scanned;
         Ok(Self { transaction: Arc::new(transaction), transfer: transfer.map(Box::new) })
+    }
+
+    /// The same commit as it must be sent to books that have this `calendar`.
+    pub fn placed_in(&self, calendar: &Calendar) -> Result<Cow<'_, Self>, Invalid> {
+        let placed = self.transfer().map(|transfer| transfer.placed_in(calendar)).transpose()?;
+        let Some(Cow::Owned(transfer)) = placed else { return Ok(Cow::Borrowed(self)) };
+        let Transaction { ops, scanned, .. } = &*self.transaction;
+        let on_keys = ops.iter().filter(|op| keys::parse_row(&op.key).is_some()).cloned().collect();
+        Self::new(&[], Some(transfer), on_keys, scanned.clone()).map(Cow::Owned)
     }
 
     /// The transfer that it includes, if any.

@@ -228,6 +228,10 @@ impl Cluster for OnBehalf {
         self.gateway.cluster().tenant()
     }
 
+    fn final_calendar(&self) -> Option<&std::sync::OnceLock<Arc<tally_client::Calendar>>> {
+        self.gateway.cluster().final_calendar()
+    }
+
     fn names(&self) -> Option<&NameCache> {
         self.gateway.cluster().names()
     }

@@ -159,6 +159,11 @@ pub fn of_request(request: &Request) -> Permission {
         Request::Data(request) => match request {
             DataRequest::Commit(it) if tally_ledger::imported::is_imported(it) => Administer,
             DataRequest::Write(op) if op.key == tally_ledger::keys::origin() => Administer,
+            DataRequest::Write(op) if op.key == tally_ledger::keys::calendar() => {
+                let is_utc =
+                    tally_ledger::Calendar::adopted_by(op).is_some_and(|it| it.is_default());
+                if is_utc { Write } else { Administer }
+            }
             DataRequest::Commit(_) | DataRequest::Write(_) => Write,
             // `status` shows how far the migration has got.
             DataRequest::Read { key, .. } if *key == tally_ledger::keys::backfill() => Observe,

@@ -15,8 +15,18 @@ impl TryFrom<Transfer> for client::Transfer {
 
     /// A reversal or a name needs a look-up, and so `Transfer::resolve`.
     fn try_from(transfer: Transfer) -> Result<Self, Invalid> {
-        let Transfer { id, legs, metadata, reference, reverses, effective_at, force, up_to, tags } =
-            transfer;
+        let Transfer {
+            id,
+            legs,
+            metadata,
+            reference,
+            reverses,
+            effective_at,
+            effective_day,
+            force,
+            up_to,
+            tags,
+        } = transfer;
         assert!(reverses.is_none(), "a reversal would be sent as a plain transfer");
         let mut made = Self::new(TransferId::new(&id)?, parse_legs(legs)?)?
             .with_unchecked_metadata(metadata.unwrap_or_default())
@@ -30,8 +40,8 @@ impl TryFrom<Transfer> for client::Transfer {
         if up_to == Some(true) {
             made = made.up_to()?;
         }
-        match effective_at {
-            Some(date) => made.with_effective_at(Timestamp(date)),
+        match business_date(effective_at, effective_day.as_deref())? {
+            Some(date) => made.with_date(date),
             None => Ok(made),
         }
     }
@@ -108,6 +118,26 @@ pub fn when(at: Option<u64>, max_staleness_ms: Option<u64>) -> Result<When, Inva
 
 pub fn effective_through(day: Option<&str>) -> Result<Option<client::Day>, Invalid> {
     day.map(str::parse).transpose().map_err(|problem| Invalid::new("effective_through", problem))
+}
+
+/// Reads a request's `effective_at` and `effective_day`.
+pub fn business_date(
+    at: Option<u64>,
+    day: Option<&str>,
+) -> Result<Option<client::BusinessDate>, Invalid> {
+    let Some(text) = day else { return Ok(at.map(|at| client::BusinessDate::At(Timestamp(at)))) };
+    match client::parse_date(text) {
+        Ok(date @ client::BusinessDate::Day(day)) if at.is_none_or(|at| at == day.start().0) => {
+            Ok(Some(date))
+        }
+        Ok(client::BusinessDate::Day(_)) => {
+            Err(Invalid::new("effective_day", "cannot go with another `effective_at`"))
+        }
+        _ => Err(Invalid::new(
+            "effective_day",
+            "must be a day such as 2027-01-04, from 1971 to 2262-04-11",
+        )),
+    }
 }
 
 pub fn legs(legs: &[client::Leg]) -> Vec<Leg> {

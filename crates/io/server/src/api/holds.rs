@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use tally_client::{
-    self as client, AccountId, CaptureOptions, Change, Portion, Reference, Timestamp, TransferId,
-    When,
+    self as client, AccountId, CaptureOptions, Change, Portion, Reference, TransferId, When,
 };
 
 use super::{
@@ -40,8 +39,12 @@ impl Api {
                 over: request.over(),
                 force: request.force(),
                 metadata: request.metadata,
-                effective_at: request.effective_at.map(Timestamp),
+                ..CaptureOptions::default()
             };
+            let options = options.with_date(super::convert::business_date(
+                request.effective_at,
+                request.effective_day.as_deref(),
+            )?);
             let portion = match (request.amount, request.legs) {
                 (None, legs) if legs.is_empty() => Portion::Whole,
                 (Some(amount), legs) if legs.is_empty() => Portion::Amount(amount),

@@ -173,6 +173,10 @@ impl<C: Cluster> Cluster for Metered<C> {
         self.session().expected_history()
     }
 
+    fn final_calendar(&self) -> Option<&OnceLock<Arc<tally_client::Calendar>>> {
+        self.session().final_calendar()
+    }
+
     fn names(&self) -> Option<&NameCache> {
         self.session().names()
     }

@@ -24,11 +24,13 @@ impl Api {
     }
 
     pub async fn get_periods(&self, GetPeriodsRequest {}: GetPeriodsRequest) -> Result<Periods> {
-        let read = async { Ok(self.client().closed_through().await?) };
-        let read = self.metrics.observe("get_periods", read).await?;
+        let read =
+            async { Ok((self.client().closed_through().await?, self.client().calendar().await?)) };
+        let (read, calendar) = self.metrics.observe("get_periods", read).await?;
         Ok(Periods {
             timestamp: read.timestamp.0,
             closed_through: read.value.map(|day| day.to_string()),
+            day_zone: calendar.zone().into(),
         })
     }
 }

@@ -191,7 +191,11 @@ impl Window {
         let ticket = self.ticket(tag, call.as_ref().map_or(1, weight));
         let needs_no_lookup = match &mut call {
             Some(Call::CreateTransfer(it)) => {
-                it.reverses.is_none() && !it.force() && resolve_cached(&self.gateway, &mut it.legs)
+                let is_dated = it.effective_at.is_some() || it.effective_day.is_some();
+                (!is_dated || self.gateway.known_calendar().is_some())
+                    && it.reverses.is_none()
+                    && !it.force()
+                    && resolve_cached(&self.gateway, &mut it.legs)
             }
             _ => false,
         };

@@ -51,7 +51,10 @@ impl WriteValidator {
     /// for its client, so its permits soon come back.
     pub fn divert(&self, admitted: &mut Vec<Call>, caller: &Caller, calls: &Calls) {
         admitted.retain(|call| {
-            let premises = Premise::of(&call.request);
+            let mut premises = Premise::of(&call.request);
+            premises.retain(|it| {
+                !self.gateway.known_calendar().is_some_and(|known| it.follows_from(known))
+            });
             let is_ready = !self.gateway.cluster().is_held_back(&call.request);
             let is_mediated = self.gateway.cluster().may_concern_tenants(&call.request)
                 && caller.access(&call.request) != Access::Direct;
@@ -100,7 +103,7 @@ impl WriteValidator {
     ) -> Result<(), Rejection> {
         let deadline = Instant::now() + GATE_TIMEOUT;
         self.gateway.cluster().pass_gates(&call.request, deadline).await.map_err(rejection)?;
-        try_join_all(premises.iter().map(|premise| self.confirm(premise))).await?;
+        self.confirm(premises).await?;
         let is_repeat = call.id.is_repeat();
         caller.account_for(&mut call.request, is_repeat, &self.gateway).await.map_err(rejection)?;
         if let Request::Range(RangeRequest::Restore(step)) = &call.request {
@@ -152,10 +155,21 @@ impl WriteValidator {
         Ok(())
     }
 
-    async fn confirm(&self, premise: &Premise) -> Result<(), Rejection> {
-        let found = self.gateway.cluster().call_all(premise.requests().into_iter()).await;
-        let found = found.into_iter().collect::<Result<_, _>>().map_err(rejection)?;
-        premise.check(found).map_err(|why| Rejection::Invalid(why.to_string()))
+    async fn confirm(&self, premises: &[Premise]) -> Result<(), Rejection> {
+        if premises.is_empty() {
+            return Ok(());
+        }
+        let mut calendar = Arc::default();
+        if premises.iter().any(Premise::needs_calendar) {
+            calendar = self.gateway.settled_calendar().await.or(Err(Rejection::Unavailable))?;
+        }
+        let calendar = &calendar;
+        let checks = premises.iter().map(|premise| async move {
+            let found = self.gateway.cluster().call_all(premise.requests().into_iter()).await;
+            let found = found.into_iter().collect::<Result<_, _>>().map_err(rejection)?;
+            premise.check(found, calendar).map_err(|why| Rejection::Invalid(why.to_string()))
+        });
+        try_join_all(checks).await.map(drop)
     }
 }
 

@@ -64,9 +64,11 @@ struct NewCapture {
     #[schema(value_type = Option<serde_json::Value>)]
     metadata: Option<String>,
     /// The business date: a day such as 2026-12-31, an RFC 3339 time or a timestamp.
-    #[serde(default, with = "json::date")]
+    #[serde(default, deserialize_with = "json::date::as_given")]
     #[schema(value_type = Option<String>)]
-    effective_at: Option<u64>,
+    effective_at: Option<tally_client::BusinessDate>,
+    /// The same, but only a day.
+    effective_day: Option<String>,
 }
 
 /// A change to a hold. It needs `legs`, `expires_in_ms` or both.
@@ -170,8 +172,9 @@ async fn capture_hold(
     caller: Caller,
     Payload(capture): Payload<NewCapture>,
 ) -> Outcome<Receipt> {
-    let NewCapture { amount, legs, id: capture_id, r#final, over, force, metadata, effective_at } =
-        capture;
+    let NewCapture { amount, legs, id: capture_id, r#final, over, force, metadata, .. } = capture;
+    let (effective_at, effective_day) =
+        json::date::fields(capture.effective_at, capture.effective_day);
     let payer = number("payer", &payer)?;
     let request = CaptureHoldRequest {
         payer,
@@ -184,6 +187,7 @@ async fn capture_hold(
         force,
         metadata,
         effective_at,
+        effective_day,
     };
     api.capture_hold(&caller, request).await.map(outcome)
 }

@@ -6,9 +6,9 @@ use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{self, MapAccess, Visitor, value::MapAccessDeserializer},
 };
-use tally_ledger::Invalid;
+use tally_ledger::{BusinessDate, Invalid};
 
-use crate::proto::{Change, Leg};
+use crate::proto::{Change, Leg, Transfer, TransferKey};
 
 /// Reads a JSON object, or names the field that is wrong.
 pub fn parse<'a, T: Deserialize<'a>>(text: &'a [u8]) -> Result<T, Invalid> {
@@ -96,6 +96,47 @@ impl TryFrom<LegFields> for Leg {
             (None, None) => Err("missing field `account`"),
             (Some(_), Some(_)) => Err("must have an `account` or a `name`, and not both"),
             _ => Ok(Self { account: account.unwrap_or_default(), amount, currency, name }),
+        }
+    }
+}
+
+/// A transfer as it is read.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TransferFields {
+    id: String,
+    #[serde(deserialize_with = "objects")]
+    legs: Vec<Leg>,
+    #[serde(default, with = "verbatim")]
+    metadata: Option<String>,
+    reference: Option<String>,
+    #[serde(default, deserialize_with = "optional_object")]
+    reverses: Option<TransferKey>,
+    #[serde(default, deserialize_with = "date::as_given")]
+    effective_at: Option<BusinessDate>,
+    effective_day: Option<String>,
+    force: Option<bool>,
+    up_to: Option<bool>,
+    #[serde(default)]
+    tags: Vec<String>,
+}
+
+impl From<TransferFields> for Transfer {
+    fn from(fields: TransferFields) -> Self {
+        let TransferFields { id, legs, metadata, reference, reverses, force, up_to, tags, .. } =
+            fields;
+        let (effective_at, effective_day) = date::fields(fields.effective_at, fields.effective_day);
+        Self {
+            id,
+            legs,
+            metadata,
+            reference,
+            reverses,
+            effective_at,
+            effective_day,
+            force,
+            up_to,
+            tags,
         }
     }
 }
@@ -254,14 +295,15 @@ pub mod moment {
     use super::*;
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
-        from.deserialize_any(Moment(parse_moment))
+        let moment = from.deserialize_any(Moment(parse_moment, |moment| moment))?;
+        Ok(moment.map(|moment| moment.0))
     }
 
-    /// Holds what reads its text.
-    pub(super) struct Moment(pub fn(&str) -> Result<Timestamp, String>);
+    /// Holds what reads its text, and what takes its number.
+    pub(super) struct Moment<T>(pub fn(&str) -> Result<T, String>, pub fn(Timestamp) -> T);
 
-    impl Visitor<'_> for Moment {
-        type Value = Option<u64>;
+    impl<T> Visitor<'_> for Moment<T> {
+        type Value = Option<T>;
 
         fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
             f.write_str("a whole number of nanoseconds since 1970, or an RFC 3339 time")
@@ -272,11 +314,11 @@ pub mod moment {
         }
 
         fn visit_u64<E>(self, nanos: u64) -> Result<Self::Value, E> {
-            Ok(Some(nanos))
+            Ok(Some(self.1(Timestamp(nanos))))
         }
 
         fn visit_str<E: de::Error>(self, text: &str) -> Result<Self::Value, E> {
-            self.0(text).map(|moment| Some(moment.0)).map_err(E::custom)
+            self.0(text).map(Some).map_err(E::custom)
         }
     }
 }
@@ -288,8 +330,24 @@ pub mod date {
     pub use super::decimal::serialize;
     use super::*;
 
+    /// Reads a day as its start in UTC. Whatever is to place that day in a calendar must use [`as_given`].
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
-        from.deserialize_any(moment::Moment(parse_date))
+        Ok(fields(as_given(from)?, None).0)
+    }
+
+    pub fn as_given<'de, D: Deserializer<'de>>(from: D) -> Result<Option<BusinessDate>, D::Error> {
+        from.deserialize_any(moment::Moment(parse_date, BusinessDate::At))
+    }
+
+    /// The `effective_at` and the `effective_day` of a message, given those of its JSON.
+    pub fn fields(at: Option<BusinessDate>, day: Option<String>) -> (Option<u64>, Option<String>) {
+        match at {
+            None => (None, day),
+            Some(BusinessDate::At(moment)) => (Some(moment.0), day),
+            Some(BusinessDate::Day(own)) => {
+                (Some(own.start().0), day.or_else(|| Some(own.to_string())))
+            }
+        }
     }
 }
 

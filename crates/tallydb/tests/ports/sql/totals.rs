@@ -13,6 +13,31 @@ fn every_way_of_asking_for_an_isolation_level_is_obeyed() {
 }
 
 #[test]
+fn a_business_date_is_a_day_of_the_ledgers_zone() {
+    // At any moment, one of these has another date than UTC.
+    for zone in ["Pacific/Kiritimati", "Etc/GMT+12"] {
+        let cluster = Cluster::in_zone(zone);
+        for (id, date) in
+            [("day", Some("2026-01-01")), ("noon", Some("2026-01-01T11:00:00Z")), ("now", None)]
+        {
+            let sent = crate::cards::with(transfer(id, 1, 2, 1), json!({"effective_at": date}));
+            let committed = cluster.post("/v1/transfers", sent).ok()["timestamp"].take();
+            let wanted =
+                match tally_client::parse_date(date.or(committed.as_str()).unwrap()).unwrap() {
+                    tally_client::BusinessDate::Day(day) => day,
+                    tally_client::BusinessDate::At(at) => {
+                        tally_server::calendar_of(zone).unwrap().day_of(at)
+                    }
+                };
+            for table in ["entries", "transfers"] {
+                let query = format!("SELECT DISTINCT business_date FROM {table} WHERE id = '{id}'");
+                assert_eq!(cluster.sql(&query), wanted.to_string(), "{query}, in {zone}");
+            }
+        }
+    }
+}
+
+#[test]
 fn totals_by_business_date_are_those_of_the_api_in_every_zone() {
     let cluster = Cluster::start(1);
     let dates = ["2025-12-15", "2025-12-31T23:59:59.999999999Z", "2026-01-01", "2200-01-01"];

@@ -5,28 +5,28 @@ use std::collections::HashMap;
 
 use foldhash::fast::FixedState;
 
-use crate::{Entry, Fact};
-
-const NANOS_PER_DAY: u64 = 24 * 3600 * 1_000_000_000;
+use crate::{Entry, Fact, Zone};
 
 pub struct Dates {
     /// Each with the day that it counts on.
     entries: HashMap<u64, Vec<(u32, Entry)>, FixedState>,
     closed_through: Option<u32>,
+    zone: Zone,
 }
 
 impl Dates {
-    pub fn new(accounts: Vec<u64>) -> Self {
+    pub fn new(accounts: Vec<u64>, zone: Zone) -> Self {
         Self {
             entries: accounts.into_iter().map(|account| (account, Vec::new())).collect(),
             closed_through: None,
+            zone,
         }
     }
 
     /// Takes an entry, which may be dated on a `day`.
     pub fn post(&mut self, account: u64, entry: Entry, day: Option<u32>) {
         if let Some(entries) = self.entries.get_mut(&account) {
-            entries.push((day.unwrap_or((entry.timestamp / NANOS_PER_DAY) as u32), entry));
+            entries.push((day.unwrap_or_else(|| self.zone.day_of(entry.timestamp)), entry));
         }
     }
 

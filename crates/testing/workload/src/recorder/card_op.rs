@@ -84,8 +84,7 @@ impl CardOp {
                     captures: Some((key(&held.key()), *is_final)),
                     is_over: options.over,
                     is_forced: options.force,
-                    day: super::dated_op::day(options.effective_at),
-                    ..Links::default()
+                    ..super::dated_op::dated(options.date())
                 };
                 let (id, legs) = (identity(held.payer(), part.id()), translate_legs(part.legs()));
                 let capture =

@@ -2,8 +2,8 @@
 
 use tally_checker::{self as check, Act, Fact, Links, Op, Request};
 use tally_client::{
-    AccountId, AuditQuery, Book, Client, Cluster, Day, Error, PeriodClosing, Timestamp, TransferId,
-    When,
+    AccountId, AuditQuery, Book, BusinessDate, Client, Cluster, Day, Error, PeriodClosing,
+    Timestamp, TransferId, When,
 };
 
 use super::{
@@ -24,8 +24,14 @@ pub enum DatedOp {
     Audit { day: Day, is_by_class: bool },
 }
 
-pub(super) fn day(date: Option<Timestamp>) -> Option<u32> {
-    date.map(|date| Day::of(date).number())
+/// The links of a write that has only this date.
+pub(super) fn dated(date: Option<BusinessDate>) -> Links {
+    let (day, effective_at) = match date {
+        None => (None, None),
+        Some(BusinessDate::At(moment)) => (Some(Day::of(moment).number()), Some(moment.0)),
+        Some(BusinessDate::Day(day)) => (Some(day.number()), None),
+    };
+    Links { day, effective_at, ..Links::default() }
 }
 
 pub(super) fn closing(PeriodClosing { id, through }: &PeriodClosing) -> Request {
@@ -35,13 +41,13 @@ pub(super) fn closing(PeriodClosing { id, through }: &PeriodClosing) -> Request 
 
 impl AccountOp {
     /// Gives each of its transfers or captures the date that goes with its id, if there is one and it can have one.
-    pub fn date(&mut self, date_of: impl Fn(&TransferId) -> Option<Timestamp>) {
+    pub fn date(&mut self, date_of: impl Fn(&TransferId) -> Option<BusinessDate>) {
         let drafts = match self {
             Self::Payment(PaymentOp::Send(draft)) => std::slice::from_mut(draft),
             Self::Payment(PaymentOp::Ordered(drafts) | PaymentOp::Atomic(drafts, _)) => drafts,
             Self::Card(card) => {
                 if let CardOp::Capture { part, options, .. } = &mut **card {
-                    options.effective_at = date_of(part.id());
+                    *options = options.clone().with_date(date_of(part.id()));
                 }
                 return;
             }
@@ -49,8 +55,7 @@ impl AccountOp {
         };
         for draft in drafts {
             if let Some(date) = date_of(draft.transfer.id()) {
-                draft.transfer =
-                    draft.transfer.clone().with_effective_at(date).expect("a valid date");
+                draft.transfer = draft.transfer.clone().with_date(date).expect("a valid date");
             }
         }
     }

@@ -95,9 +95,8 @@ pub(super) fn request(transfer: &Transfer, act: Act) -> Request {
         reference,
         reverses: transfer.reverses().map(key),
         is_forced: transfer.is_forced(),
-        day: super::dated_op::day(transfer.effective_at()),
         sweeps: transfer.is_sweep().then_some(false),
-        ..Links::default()
+        ..super::dated_op::dated(transfer.date())
     };
     Request { id: key(&transfer.key()), act, legs: translate_legs(&transfer.asked_legs()), links }
 }

@@ -1,6 +1,7 @@
 package tallydb.client;
 
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 
 /**
@@ -11,7 +12,7 @@ import java.util.List;
  * @param isFinal whether the rest is given back. Otherwise it stays held, and the capture needs an
  *     id.
  * @param over whether a final capture may exceed the hold, as for a tip
- * @param force this and the next two are as in a {@link Transfer}
+ * @param force this and the next three are as in a {@link Transfer}
  */
 public record Capture(
     long payer,
@@ -22,9 +23,24 @@ public record Capture(
     boolean over,
     boolean force,
     String metadata,
-    Instant effectiveAt) {
+    Instant effectiveAt,
+    LocalDate effectiveDay) {
   public Capture {
     legs = OptionalLegs.copyOf(legs);
+  }
+
+  /** A capture whose business date, if it has one, is a moment. */
+  public Capture(
+      long payer,
+      String hold,
+      String id,
+      List<Leg> legs,
+      boolean isFinal,
+      boolean over,
+      boolean force,
+      String metadata,
+      Instant effectiveAt) {
+    this(payer, hold, id, legs, isFinal, over, force, metadata, effectiveAt, null);
   }
 
   /** A capture within the hold, with the hold's metadata. */
@@ -43,26 +59,37 @@ public record Capture(
   }
 
   public Capture withId(String id) {
-    return new Capture(payer, hold, id, legs, isFinal, over, force, metadata, effectiveAt);
+    return new Capture(
+        payer, hold, id, legs, isFinal, over, force, metadata, effectiveAt, effectiveDay);
   }
 
   public Capture withFinal(boolean isFinal) {
-    return new Capture(payer, hold, id, legs, isFinal, over, force, metadata, effectiveAt);
+    return new Capture(
+        payer, hold, id, legs, isFinal, over, force, metadata, effectiveAt, effectiveDay);
   }
 
   public Capture withOver(boolean over) {
-    return new Capture(payer, hold, id, legs, isFinal, over, force, metadata, effectiveAt);
+    return new Capture(
+        payer, hold, id, legs, isFinal, over, force, metadata, effectiveAt, effectiveDay);
   }
 
   public Capture withForce(boolean force) {
-    return new Capture(payer, hold, id, legs, isFinal, over, force, metadata, effectiveAt);
+    return new Capture(
+        payer, hold, id, legs, isFinal, over, force, metadata, effectiveAt, effectiveDay);
   }
 
   public Capture withMetadata(String metadata) {
-    return new Capture(payer, hold, id, legs, isFinal, over, force, metadata, effectiveAt);
+    return new Capture(
+        payer, hold, id, legs, isFinal, over, force, metadata, effectiveAt, effectiveDay);
   }
 
   public Capture withEffectiveAt(Instant effectiveAt) {
-    return new Capture(payer, hold, id, legs, isFinal, over, force, metadata, effectiveAt);
+    return new Capture(
+        payer, hold, id, legs, isFinal, over, force, metadata, effectiveAt, effectiveDay);
+  }
+
+  public Capture withEffectiveDay(LocalDate effectiveDay) {
+    return new Capture(
+        payer, hold, id, legs, isFinal, over, force, metadata, effectiveAt, effectiveDay);
   }
 }

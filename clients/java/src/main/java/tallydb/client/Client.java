@@ -359,7 +359,7 @@ public final class Client implements AutoCloseable {
    * a hold again does not extend it: the receipt's {@code expiresAt} stays as it was.
    */
   public CompletableFuture<Receipt> placeHold(Transfer hold, Duration lifetime) {
-    if (hold.effectiveAt() != null || hold.force() || hold.upTo()) {
+    if (hold.effectiveAt() != null || hold.effectiveDay() != null || hold.force() || hold.upTo()) {
       String detail = "a hold has no effective date, and is neither forced nor a sweep";
       return CompletableFuture.failedFuture(new TallyException(Code.INVALID, detail));
     }
@@ -396,7 +396,8 @@ public final class Client implements AutoCloseable {
     set(message::setMetadata, capture.metadata());
     try {
       message.addAllLegs(OptionalLegs.toMessages(capture.legs()));
-      Messages.setDate(message::setEffectiveAt, capture.effectiveAt());
+      Messages.setDate(message::setEffectiveAt, capture.effectiveAt(), capture.effectiveDay());
+      setDay(message::setEffectiveDay, capture.effectiveDay());
     } catch (TallyException invalid) {
       return CompletableFuture.failedFuture(invalid);
     }

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -61,7 +62,12 @@ final class Messages {
   }
 
   /** The same for a business date, which must be exact. */
-  static void setDate(LongConsumer setter, Instant date) {
+  static void setDate(LongConsumer setter, Instant date, LocalDate day) {
+    if (day != null && date != null) {
+      throw new TallyException(Code.INVALID, "cannot go with effectiveAt", "effective_day");
+    }
+    // A release that has no time zones takes the day's start in UTC.
+    if (day != null) date = day.atStartOfDay(ZoneOffset.UTC).toInstant();
     if (date != null && (date.isBefore(Instant.EPOCH) || date.isAfter(LAST_TIMESTAMP))) {
       throw new TallyException(Code.INVALID, "no timestamp can hold this time", "effective_at");
     }
@@ -90,7 +96,8 @@ final class Messages {
         tallydb.v1.Transfer.newBuilder().setId(transfer.id()).addAllLegs(toLegs(transfer.legs()));
     set(message::setMetadata, transfer.metadata());
     set(message::setReference, transfer.reference());
-    setDate(message::setEffectiveAt, transfer.effectiveAt());
+    setDate(message::setEffectiveAt, transfer.effectiveAt(), transfer.effectiveDay());
+    setDay(message::setEffectiveDay, transfer.effectiveDay());
     message.addAllTags(transfer.tags());
     if (transfer.force()) message.setForce(true);
     if (transfer.upTo()) message.setUpTo(true);

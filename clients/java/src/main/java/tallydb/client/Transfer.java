@@ -1,6 +1,7 @@
 package tallydb.client;
 
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 
 /**
@@ -18,6 +19,8 @@ import java.util.List;
  * @param tags up to eight labels, by which it can be found. They need not be unique.
  * @param force whether it passes limits and freezes. That is for a treasurer or an admin.
  * @param upTo whether it is a sweep, which moves what is available, and at most its two legs
+ * @param effectiveDay the business date as a plain day, in place of {@code effectiveAt}. It is read
+ *     back there, as its start in the ledger's time zone.
  */
 public record Transfer(
     String id,
@@ -28,7 +31,8 @@ public record Transfer(
     Instant effectiveAt,
     List<String> tags,
     boolean force,
-    boolean upTo) {
+    boolean upTo,
+    LocalDate effectiveDay) {
   /** The identity of a transfer. In a request, any account that it debits will do as the payer. */
   public record Key(long payer, String id) {}
 
@@ -52,31 +56,57 @@ public record Transfer(
     this(id, legs, metadata, reference, reverses, effectiveAt, null, false, false);
   }
 
+  /** A transfer whose business date, if it has one, is a moment. */
+  public Transfer(
+      String id,
+      List<Leg> legs,
+      String metadata,
+      String reference,
+      Key reverses,
+      Instant effectiveAt,
+      List<String> tags,
+      boolean force,
+      boolean upTo) {
+    this(id, legs, metadata, reference, reverses, effectiveAt, tags, force, upTo, null);
+  }
+
   public Transfer withMetadata(String metadata) {
-    return new Transfer(id, legs, metadata, reference, reverses, effectiveAt, tags, force, upTo);
+    return new Transfer(
+        id, legs, metadata, reference, reverses, effectiveAt, tags, force, upTo, effectiveDay);
   }
 
   public Transfer withReference(String reference) {
-    return new Transfer(id, legs, metadata, reference, reverses, effectiveAt, tags, force, upTo);
+    return new Transfer(
+        id, legs, metadata, reference, reverses, effectiveAt, tags, force, upTo, effectiveDay);
   }
 
   public Transfer withReverses(Key reverses) {
-    return new Transfer(id, legs, metadata, reference, reverses, effectiveAt, tags, force, upTo);
+    return new Transfer(
+        id, legs, metadata, reference, reverses, effectiveAt, tags, force, upTo, effectiveDay);
   }
 
   public Transfer withEffectiveAt(Instant effectiveAt) {
-    return new Transfer(id, legs, metadata, reference, reverses, effectiveAt, tags, force, upTo);
+    return new Transfer(
+        id, legs, metadata, reference, reverses, effectiveAt, tags, force, upTo, effectiveDay);
+  }
+
+  public Transfer withEffectiveDay(LocalDate effectiveDay) {
+    return new Transfer(
+        id, legs, metadata, reference, reverses, effectiveAt, tags, force, upTo, effectiveDay);
   }
 
   public Transfer withTags(List<String> tags) {
-    return new Transfer(id, legs, metadata, reference, reverses, effectiveAt, tags, force, upTo);
+    return new Transfer(
+        id, legs, metadata, reference, reverses, effectiveAt, tags, force, upTo, effectiveDay);
   }
 
   public Transfer withForce(boolean force) {
-    return new Transfer(id, legs, metadata, reference, reverses, effectiveAt, tags, force, upTo);
+    return new Transfer(
+        id, legs, metadata, reference, reverses, effectiveAt, tags, force, upTo, effectiveDay);
   }
 
   public Transfer withUpTo(boolean upTo) {
-    return new Transfer(id, legs, metadata, reference, reverses, effectiveAt, tags, force, upTo);
+    return new Transfer(
+        id, legs, metadata, reference, reverses, effectiveAt, tags, force, upTo, effectiveDay);
   }
 }

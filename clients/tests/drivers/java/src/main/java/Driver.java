@@ -57,6 +57,7 @@ public class Driver {
       boolean digest,
       Integer depth,
       Instant effectiveAt,
+      LocalDate effectiveDay,
       long seconds) {}
 
   static final Gson GSON =
@@ -72,6 +73,9 @@ public class Driver {
                           ? Instant.ofEpochSecond(0, json.getAsLong())
                           : Instant.parse(json.getAsString())))
           .registerTypeAdapter(Instant.class, writing(Instant::toString))
+          .registerTypeAdapter(
+              LocalDate.class,
+              (JsonDeserializer<LocalDate>) (json, type, context) -> LocalDate.parse(json.getAsString()))
           .registerTypeAdapter(LocalDate.class, writing(LocalDate::toString))
           .registerTypeAdapter(Optional.class, writing((Optional<?> value) -> value.orElse(null)))
           .registerTypeHierarchyAdapter(
@@ -166,7 +170,7 @@ public class Driver {
       }
       case "captureHold" -> {
         var capture = legs == null ? Capture.of(r.payer, r.hold) : Capture.of(r.payer, r.hold, legs);
-        capture = capture.withId(r.id).withOver(r.over);
+        capture = capture.withId(r.id).withOver(r.over).withEffectiveDay(r.effectiveDay);
         capture = capture.withForce(r.force).withMetadata(r.metadata).withEffectiveAt(r.effectiveAt);
         yield client.captureHold(r.isFinal == null ? capture : capture.withFinal(r.isFinal));
       }
