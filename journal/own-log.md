@@ -79,11 +79,18 @@ Entries still took 115 bytes then. The runs were short, so both sides were still
 
 One run at 400,000 a second refused 8%, with a p99 of 1.2 s. The disk took 777 MB/s, and a write of the log waited 796 ms beside a compaction. So the log alone does not reach that rate.
 
+With smaller entries and no merging of epochs too, a replica wrote 206 bytes at 300,000 a second and 200 at 400,000, in one run each, and the log's threads took 1.7 µs at the first rate.
+In batches of 10 KB, entries were 73% of the log, outlines 4%, and padding and sectors' ends the rest.
+
+With 640 ranges at 100,000 a second, a replica wrote 405 bytes and the log took 9.5 µs, over a third of it in `Index::apply`, `Index::place` and `entry_header`. A shorter encoding of outlines has not been tried.
+
 ## What it costs
 
 - Entries are no longer compressed. LZ4 saved a tenth of transfers at best, but much of a large value that repeats itself.
 - A failed write of the second copy stops the node, as one of the first does. The last log went on without its mirror.
-- Entries that have just been written are not in the page cache, so a follower that catches up makes its leader read the disk.
+- Entries that have just been written are not in the page cache, so a follower that catches up makes its leader read the disk. A start after a kill reads the disk too.
+  One node of three was away for the last few seconds of a load of 40,000 transfers a second. Its peers then read 33 MB and it read 87, where the last log read nothing. It was ready after 1.7 s, against 2.1, in one run each on a busy machine.
+- The kernel takes its time to destroy a context of `io_submit`. So a process that is killed keeps its sockets and its lock for longer: 69 to 80 ms on a busy machine, against 8 to 14. Elections go by heartbeats, and do not wait for that.
 - A commit index that needs no sync waits in memory for the next batch, so a killed process loses it. The store's mark is written twice a second.
 - The last log's marker had a count, never synced, which showed a file and its mirror that were both put back. Within one segment this log does not see that. The boot token, the copy guard's mark and the peers' marks do.
 - A free file is not checked before it is reused. If one copy of it has rotted, and the other is then lost too, a start cannot see where the log ends, and the store takes a new id.
@@ -91,9 +98,14 @@ One run at 400,000 a second refused 8%, with a p99 of 1.2 s. The disk took 777 M
 ## Tests
 
 `crates/core/storage/tests/log` runs the log on a folder in memory, against a model. It cuts the power amid every step of 800 writes and of starts, repairs and salvages. It damages each file in six ways, fails each call of a start
-in turn, and bounds the room and the bytes written. The simulator tears the write that is under way at each crash, and damages a first copy at one in five.
+in turn, and bounds the room and the bytes written. Nine rules were taken out in turn. Four went unnoticed at first: the digest, an entry's term, the order of the manifest's copies, and the
+check that a copied entry is still the same. Each now has a test.
+
+The simulator tears the write that is under way at each crash, and damages a first copy at one in five.
 
 A write is now its own sync, so the libraries that `tests/faults` and the black-box suite preload watch `io_submit`. At a chosen cut they turn it into a write to the page cache, of which the cut keeps any part.
+
+The power-loss test held through 14 cuts on ext4, 23 more with a long log, of which 13 were with `data=writeback,discard`, and 17 on XFS. Labs also ran on ramfs, which has no direct I/O, and with `io_setup` refused.
 
 **The conversion** was checked once against raft-engine itself, before that was removed. 6,519 images came from the last log's tests of torn and damaged sectors, and from 60 random histories with purges. Each was opened by the old code, or salvaged
 by it, and converted by the new. All gave the same outlines, the same entries and the same verdict. `tests/faults/upgrades/conversion_power_cut.py` cuts the power at each call of a conversion on real nodes.

@@ -1,5 +1,10 @@
 //! Damage to one copy is repaired. Damage to both costs only what was there, and a lost vote always shows.
 
+use std::{
+    sync::{Arc, mpsc},
+    thread,
+};
+
 use super::*;
 
 type Harm = fn(&mut Vec<u8>, usize);
@@ -252,4 +257,64 @@ fn the_mirror_of_another_log_repairs_nothing() {
     let first = FileKind::Segment(1).copies()[0];
     let (found, _) = start(harmed(files, &[first], HARMS[0], SECTOR));
     assert!(found[0].2 == expected[0].2[1..]);
+}
+
+/// The files of a log that has made these writes, with the batch of the `lost` one zeroed in both copies.
+fn with_a_lost_batch(writes: &[(RangeId, LogWrite)], lost: usize) -> Files {
+    let log = open(Files::new()).unwrap();
+    writes.chunks(1).for_each(|batch| log.write(batch, true).unwrap());
+    // Each batch has one sector, after that of the start.
+    let copies = FileKind::Segment(1).copies();
+    harmed(log.folder().files(), &copies, HARMS[1], (1 + lost) * SECTOR)
+}
+
+fn vote(vote: u64) -> LogWrite {
+    LogWrite::HardState(HardState { term: 2, vote, ..HardState::default() })
+}
+
+#[test]
+fn a_vote_that_is_lost_amid_the_log_shows_unless_a_later_batch_has_it() {
+    let (idle, append) = (RangeId(2), || LogWrite::Append(vec![entry(1, 1, 20)]));
+    let mut writes = vec![(idle, vote(1)), (idle, vote(3)), (BUSY, append())];
+    assert!(!start(with_a_lost_batch(&writes, 1)).1);
+    writes.push((idle, append()));
+    let (found, is_whole) = start(with_a_lost_batch(&writes, 1));
+    assert!(is_whole && found[1].1.hard_state.vote == 3);
+}
+
+#[test]
+fn an_entry_that_a_lost_batch_has_replaced_does_not_come_back() {
+    let [old, new] = [1, 2].map(|term| LogWrite::Append(vec![entry(1, term, 20)]));
+    let (found, is_whole) =
+        start(with_a_lost_batch(&[(BUSY, old), (BUSY, new), (BUSY, vote(1))], 1));
+    let [(_, stored, entries)] = &found[..] else { panic!() };
+    assert!(is_whole && stored.last() == LogPoint { index: 1, term: 2 } && entries.is_empty());
+}
+
+#[test]
+fn an_entry_that_is_replaced_while_it_is_copied_forward_stays_replaced() {
+    let append = |term| [(BUSY, LogWrite::Append(vec![entry(1, term, 20)]))];
+    let log = open(Files::new()).unwrap();
+    log.write(&append(1), true).unwrap();
+    let log = Arc::new(open(log.folder().files()).unwrap());
+    log.folder().tamper(|files| files.remove(&FileKind::Segment(1).copies()[0]));
+    log.read(BUSY, 1, 2, 0).unwrap();
+
+    // The write begins once upkeep has found the entry, and before that has read it.
+    let (mut shared, (sender, writers)) = (Some(Arc::clone(&log)), mpsc::channel());
+    log.folder().fail_when(move |call| {
+        if let Some(log) = shared.take_if(|_| matches!(call, FileCall::Read(..))) {
+            let written = Arc::clone(&log);
+            sender.send(thread::spawn(move || written.write(&append(2), true))).unwrap();
+            while log.recover().unwrap()[0].1.last().term == 1 {
+                thread::yield_now();
+            }
+        }
+        false
+    });
+    log.do_upkeep();
+    writers.try_recv().unwrap().join().unwrap().unwrap();
+    for log in [&*log, &open(log.folder().files()).unwrap()] {
+        assert_eq!(log.read(BUSY, 1, 2, 0).unwrap(), [entry(1, 2, 20)]);
+    }
 }

@@ -91,3 +91,21 @@ fn a_salvage_that_is_cut_short_has_no_record() {
         assert!(found == contents(&pair.model) || found.iter().all(|it| it.0 != RECORD));
     }
 }
+
+#[test]
+fn no_cut_tears_the_only_copy_of_a_long_manifest() {
+    let options = LogOptions { min_file_bytes: PAGE, max_file_bytes: PAGE, ..LogOptions::TINY };
+    let open = |files| SegmentedLog::open(MemoryFolder::with(files), options, 7).unwrap().0;
+    let (log, mut rng) = (open(Files::new()), SmallRng::seed_from_u64(0));
+    for index in 1..=120 {
+        log.write(&[(BUSY, LogWrite::Append(vec![entry(index, 1, 3500)]))], true).unwrap();
+    }
+    for lost in FileKind::Manifest.copies() {
+        let mut files = log.folder().files();
+        assert!(files.remove(&lost).unwrap()[SECTOR..].iter().any(|byte| *byte != 0));
+        let started = open(files);
+        for image in (0..3).flat_map(|_| images(started.folder(), &mut rng)) {
+            assert_eq!(open(image).recover().unwrap()[0].1.last_index, 120);
+        }
+    }
+}
