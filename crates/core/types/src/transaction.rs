@@ -49,7 +49,7 @@ impl Transaction {
         self.ops.last().is_some_and(|op| op.action.is_claim())
     }
 
-    /// If it is a [sequence](Turn), the lead of its first member, which its last operation begins with.
+    /// If it is a [sequence](crate::Turn), the lead of its first member, which its last operation begins with.
     pub fn first_lead(&self) -> Option<Lead> {
         Some(self.ops.last()?.action.turns().first()?.lead)
     }

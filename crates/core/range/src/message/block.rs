@@ -11,7 +11,7 @@ use tally_types::{RangeId, wire};
 
 use super::{RaftMessage, WireEntry};
 
-/// Each message is followed by its number of entries, and each entry is an [`EntryHead`] and its data.
+/// Each message is followed by its number of entries, and each entry is an `EntryHead` and its data.
 #[derive(Clone, Debug)]
 pub struct RaftBlock {
     bytes: Vec<u8>,
