@@ -21,7 +21,7 @@
 //! |---|---|
 //! | A row or an audit, now or at any past moment | The last checkpoint before that moment, and the runs from there up to it |
 //! | A statement | The runs from that moment back, until the page is full; filters skip those without the row |
-//! | Whether an id has a record | A few [`levels`] of old ids and each newer run's filter, unless the id is above all of theirs |
+//! | Whether an id has a record | A few [`levels`] of old ids, and the filters of newer [`groups`] and runs, unless the id is above all of theirs |
 //! | The history of a span of time | The runs that overlap that span |
 //!
 //! Only speed rests on the order of arrival. A replica that catches up, or a restore, writes old
@@ -70,6 +70,7 @@ mod damage;
 mod eviction;
 mod extent;
 mod filter;
+mod groups;
 mod heads;
 mod id_index;
 mod key_codec;
@@ -109,6 +110,7 @@ use self::{
     area::{Area, Written},
     buffer::Buffer,
     catalog::CatalogWriter,
+    groups::{Group, Grouper},
     layout::{Layout, Manifest},
     page::PageReader,
     retained::Cleared,
@@ -137,6 +139,7 @@ type States = BTreeMap<RangeId, Bytes>;
 pub struct PagedEngine {
     /// What the manifest says. A flush holds this lock from start to end.
     durable: Mutex<(Arc<Layout>, States)>,
+    grouper: Mutex<Grouper>,
     /// Whoever changes `view` holds this lock.
     writer: Mutex<Writer>,
     view: Arc<RwLock<Arc<View>>>,
@@ -145,6 +148,14 @@ pub struct PagedEngine {
     /// Each compaction uses these up, so no eviction rests on an old verification.
     verified: Mutex<Verified>,
     tables: Arc<Tables>,
+}
+
+/// What a flush has stored.
+struct Flushed {
+    run: Arc<Run>,
+    /// The spans that need the run.
+    spans: Vec<Span>,
+    group: Option<Group>,
 }
 
 /// The next view, in the making.
@@ -192,6 +203,7 @@ impl PagedEngine {
                 archived_through: layout.archived_through(),
                 cleared: Vec::new(),
             }),
+            grouper: Mutex::default(),
             pinned: Mutex::default(),
             areas: Mutex::default(),
             verified: Mutex::default(),
@@ -315,14 +327,18 @@ impl PagedEngine {
         self.tables.remove_unused()
     }
 
-    /// Merges all of a view's batches into a stored run. Returns that, with the spans that need it.
-    fn store_batches(&self, view: &View) -> Result<Option<(Arc<Run>, Vec<Span>)>> {
+    /// Merges all of a view's batches into a stored run.
+    fn store_batches(&self, view: &View) -> Result<Option<Flushed>> {
         if view.next_batch == view.buffers[0].first {
             return Ok(None);
         }
-        let partitions = view.layout.partitions().iter();
+        let (partitions, mut grouper) = (view.layout.partitions().iter(), self.grouper.lock());
         let inputs = partitions.map(|partition| (&partition.span, view.batches(partition, None)));
-        compaction::pack(inputs, &self.tables).map(Some)
+        grouper.begin_flush();
+        let (run, spans) =
+            compaction::pack(inputs, &self.tables, |id| grouper.add(id, &view.options))?;
+        let group = grouper.end_flush(&run, &view.layout, &self.tables)?;
+        Ok(Some(Flushed { run, spans, group }))
     }
 
     fn apply(&self, write: &Write, writer: &mut Writer) -> Result<()> {
@@ -582,14 +598,22 @@ impl Engine for PagedEngine {
         };
         let stored = self.store_batches(&frozen)?;
         let add_run = |layout: &mut Arc<Layout>| {
-            let Some((run, spans)) = &stored else { return };
-            for partition in Arc::make_mut(layout).partitions_mut() {
+            if !layout.groups.is_empty() {
+                Arc::make_mut(layout).link_groups();
+            }
+            let Some(Flushed { run, spans, group }) = &stored else { return };
+            let layout = Arc::make_mut(layout);
+            for partition in layout.partitions_mut() {
                 let next = spans.partition_point(|span| span.end <= partition.span.start);
                 let is_needed = spans.get(next).is_some_and(|it| it.overlaps(&partition.span));
                 // A partition that was cleared during the flush must not get its data back.
                 if is_needed && partition.first_batch < frozen.next_batch {
                     partition.runs.push(Arc::clone(run));
                 }
+            }
+            if let Some(group) = group {
+                layout.groups.push(group.clone());
+                layout.link_groups();
             }
         };
         self.change_view(|view| {

@@ -219,3 +219,95 @@ fn a_level_has_the_ids_of_an_epoch_that_was_sealed_beside_an_unflushed_clearing(
     ledger.restart();
     ledger.assert_has_every_id();
 }
+
+impl Ledger {
+    /// It makes groups of about eight runs, and no levels unless its memory is short.
+    fn with_groups(bits_per_id: usize) -> Self {
+        let mut ledger = Self::new(bits_per_id);
+        (ledger.options.group_runs, ledger.options.loose_runs) = (8, usize::MAX);
+        ledger.restart();
+        ledger
+    }
+
+    /// Those that have only filters.
+    fn tables_of_groups(&self) -> Vec<u64> {
+        let tables = self.store.tables.lock();
+        let is_group =
+            |blocks: &[bytes::Bytes]| blocks.len() > 100 && blocks.iter().any(|it| **it == [0]);
+        tables.iter().filter(|it| is_group(it.1)).map(|it| *it.0).collect()
+    }
+}
+
+/// With no memory, each filter that is probed costs one block.
+#[test]
+fn a_new_id_is_probed_once_for_each_group_of_runs_even_after_a_restart() {
+    let mut ledger = Ledger::with_groups(0);
+    ledger.write(STORED / 2, true);
+    for _ in 0..2 {
+        let blocks = ledger.blocks_for_a_new_id(0..PAYERS);
+        assert!(blocks < 20.0, "a look-up among 60 runs read {blocks} blocks");
+        ledger.assert_has_every_id();
+        ledger.restart();
+    }
+}
+
+#[test]
+fn a_node_that_looks_up_no_ids_makes_no_groups() {
+    let mut ledger = Ledger::with_groups(200);
+    ledger.write(STORED / 2, false);
+    assert_eq!(ledger.tables_of_groups(), []);
+}
+
+#[test]
+fn a_group_that_is_damaged_hides_no_id_and_is_dropped() {
+    for is_root_lost in [false, true] {
+        let mut ledger = Ledger::with_groups(0);
+        ledger.write(STORED / 4, true);
+        let table = ledger.tables_of_groups()[0];
+        ledger.store.tables.lock().get_mut(&table).unwrap().truncate(2);
+        if is_root_lost {
+            ledger.restart();
+        }
+        ledger.assert_has_every_id();
+        assert_eq!(ledger.engine.damage(), []);
+        ledger.write(1000, true);
+        assert!(!ledger.store.tables.lock().contains_key(&table));
+        ledger.assert_has_every_id();
+    }
+}
+
+#[test]
+fn a_group_does_not_hide_that_one_of_its_runs_is_lost() {
+    let mut ledger = Ledger::with_groups(200);
+    ledger.write(STORED / 4, true);
+    // The flush that completes a group stores its run first.
+    let last_run = ledger.tables_of_groups()[0] - 1;
+    ledger.store.tables.lock().get_mut(&last_run).unwrap().clear();
+    ledger.restart();
+    for _ in 0..2 {
+        assert!(!ledger.engine.record_filter().is_absent(&id(NEW)));
+        assert!(ledger.engine.query(&Query::Record(id(NEW))).is_err_and(|it| it.is_damage()));
+    }
+}
+
+#[test]
+fn a_group_has_the_ids_of_a_span_whose_clearing_a_crash_undoes() {
+    let mut ledger = Ledger::with_groups(200);
+    ledger.write(STORED / 4, true);
+    ledger.clear(50, 70);
+    assert!(!ledger.has(60) && !ledger.tables_of_groups().is_empty());
+    ledger.restart();
+    ledger.assert_has_every_id();
+}
+
+#[test]
+fn groups_give_way_to_levels_once_their_filters_crowd_the_memory() {
+    let mut ledger = Ledger::with_groups(32);
+    ledger.write(STORED / 4, true);
+    let first = ledger.tables_of_groups()[0];
+    ledger.write(STORED, true);
+    assert!(!ledger.tables_of_groups().contains(&first));
+    let blocks = ledger.settled_blocks_for_a_new_id(0..PAYERS);
+    assert!(blocks <= 0.05, "a look-up read {blocks} blocks");
+    ledger.assert_has_every_id();
+}

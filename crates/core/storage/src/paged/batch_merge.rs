@@ -16,9 +16,10 @@ use super::{
     sorter::{Order, Spot},
 };
 
-/// The first slice takes up to so many entries of each batch, and no slice more than so many.
+/// A slice takes a *quota* of entries from each batch at most. The first slice has the lowest.
 const MIN_QUOTA: usize = 4;
-const MAX_QUOTA: usize = 1024;
+/// The quotas of all batches come to no more than this, which bounds a slice's memory.
+const MAX_SLICE_ENTRIES: usize = 1 << 15;
 /// The quota grows until a slice has about this many entries.
 const SLICE_ENTRIES: usize = 1536;
 /// An entry is fetched this many places before it is read.
@@ -153,7 +154,8 @@ impl<'a> BatchMerge<'a> {
         order.sort(0..entries.len(), |it| entries[it].shared.read_spot(entries[it].bytes).0);
         self.read = 0;
         if passed < SLICE_ENTRIES {
-            self.quota = MAX_QUOTA.min(self.quota * 2);
+            let most = MAX_SLICE_ENTRIES / self.sources.len().max(1);
+            self.quota = most.min(self.quota * 2).max(MIN_QUOTA);
         } else if passed > 4 * SLICE_ENTRIES {
             self.quota = MIN_QUOTA.max(self.quota / 2);
         }

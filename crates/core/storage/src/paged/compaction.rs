@@ -26,6 +26,7 @@ use super::{
     eviction::Eviction,
     layout::{Layout, Partition},
     levels::{self, Level},
+    page::Body,
     run::{Kind, Run, RunWriter},
     scrub::Verified,
     table::{TableWriter, Tables},
@@ -142,10 +143,11 @@ impl Compaction {
 }
 
 /// Stores one run with what some batches, newest first, have of each span. Also returns the spans of which
-/// they had anything.
+/// they had anything. `note_record` is given the key of each record, in order.
 pub fn pack<'a>(
     inputs: impl IntoIterator<Item = (&'a Span, Vec<Arc<Run>>)>,
     tables: &Arc<Tables>,
+    mut note_record: impl FnMut(&[u8]),
 ) -> Result<(Arc<Run>, Vec<Span>)> {
     let (mut table, mut run) = (tables.create(), RunWriter::new(Kind::History, tables.options));
     let (mut used, mut key) = (Vec::new(), Vec::new());
@@ -158,6 +160,9 @@ pub fn pack<'a>(
         while merge.fill() {
             merge.read_slice(|entry| {
                 entry.key.unpack(&mut key);
+                if matches!(entry.body, Body::Record { .. }) {
+                    note_record(&key);
+                }
                 run.add_packed(&key, entry, &mut table).map(|()| true)
             })?;
         }

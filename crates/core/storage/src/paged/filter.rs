@@ -33,26 +33,43 @@ struct Block([u32; 8]);
 #[derive(Clone, Debug)]
 pub struct Filter(Arc<[Block]>);
 
-impl Filter {
-    /// A filter with these hashes, of about this size.
-    fn new(hashes: &[u64], bytes: usize) -> Self {
-        let mut blocks = vec![Block::default(); (bytes / size_of::<Block>()).max(1)];
-        for hash in hashes {
-            let (block, bits) = place(*hash, blocks.len());
-            blocks[block].0.iter_mut().zip(bits).for_each(|(word, bit)| *word |= bit);
-        }
-        Self(blocks.into())
+/// A filter in the making.
+pub struct FilterWriter {
+    blocks: Vec<Block>,
+    pieces: usize,
+}
+
+impl FilterWriter {
+    /// An empty filter of about so many bits, which is stored in equal pieces of about `piece_bytes` at most.
+    pub fn new(bits: usize, piece_bytes: usize) -> Self {
+        let bytes = (bits / 8).max(1);
+        let pieces = bytes.div_ceil(piece_bytes);
+        let blocks = bytes.div_ceil(size_of::<Block>()).next_multiple_of(pieces);
+        Self { blocks: vec![Block::default(); blocks], pieces }
     }
 
-    /// The stored form of a filter with these hashes, cut into equal pieces of about `piece_bytes` at most.
-    pub fn encode(hashes: &[u64], piece_bytes: usize) -> Vec<Bytes> {
-        let bytes = (hashes.len() * BITS_PER_KEY / 8).max(1);
-        let pieces = bytes.div_ceil(piece_bytes);
-        let filter = Self::new(hashes, bytes.next_multiple_of(pieces * size_of::<Block>()));
+    #[inline]
+    pub fn add(&mut self, hash: u64) {
+        let (block, bits) = place(hash, self.blocks.len());
+        self.blocks[block].0.iter_mut().zip(bits).for_each(|(word, bit)| *word |= bit);
+    }
+
+    /// The pieces.
+    pub fn finish(self) -> Vec<Bytes> {
         let encode = |piece: &[Block]| {
-            Vec::from_iter(piece.iter().flat_map(|block| block.0).flat_map(u32::to_le_bytes)).into()
+            let blocks = Vec::from_iter(piece.iter().map(|block| block.0.map(u32::to_le_bytes)));
+            blocks.into_flattened().into_flattened().into()
         };
-        filter.0.chunks(filter.0.len() / pieces).map(encode).collect()
+        self.blocks.chunks(self.blocks.len() / self.pieces).map(encode).collect()
+    }
+}
+
+impl Filter {
+    /// The stored pieces of a filter with these hashes.
+    pub fn encode(hashes: &[u64], piece_bytes: usize) -> Vec<Bytes> {
+        let mut filter = FilterWriter::new(hashes.len() * BITS_PER_KEY, piece_bytes);
+        hashes.iter().for_each(|hash| filter.add(*hash));
+        filter.finish()
     }
 
     /// Reads a stored filter's pieces, put together.

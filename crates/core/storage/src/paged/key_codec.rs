@@ -108,16 +108,11 @@ impl Shape {
         key.clear();
         key.extend_from_slice(&stem.to_be_bytes());
         key.truncate(self.frame()[2].into());
-        if !self.is_stem() {
-            self.unpack_name(packed, key);
+        if self.form() == RAW {
+            return stem;
         }
-        PackedKey { owner, shape: self, name: packed }.rank()
-    }
-
-    /// Whether keys of this shape are whole stems with no name, as rows' keys nearly always are.
-    #[inline(always)]
-    pub fn is_stem(self) -> bool {
-        self.form() == RAW && usize::from(self.frame()[2]) == STEM
+        self.unpack_name(packed, key);
+        rank(key)
     }
 
     fn unpack_name(self, packed: &[u8], key: &mut Vec<u8>) {

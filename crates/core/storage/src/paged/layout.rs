@@ -16,6 +16,7 @@ use tally_types::{
 use super::{
     catalog::{Catalog, Progress},
     extent::Extent,
+    groups::Group,
     id_index::IdIndex,
     levels::{Level, SavedLevel},
     retained::{Awaited, Retained},
@@ -91,6 +92,8 @@ pub struct Layout {
     pub retained: Vec<Arc<Retained>>,
     /// Oldest first.
     pub levels: Vec<Level>,
+    /// Oldest first, and so in order of their tables.
+    pub groups: Vec<Group>,
 }
 
 impl Default for Layout {
@@ -104,7 +107,8 @@ impl Default for Layout {
 
 impl Layout {
     fn of(partitions: Vec<Partition>) -> Self {
-        Self { partitions: Index::new(partitions), retained: Vec::new(), levels: Vec::new() }
+        let (retained, levels, groups) = Default::default();
+        Self { partitions: Index::new(partitions), retained, levels, groups }
     }
 
     pub fn partitions(&self) -> &[Partition] {
@@ -195,6 +199,9 @@ pub struct Manifest {
     /// Those of the partitions' runs. They follow the levels, since format 11.
     #[serde(skip)]
     extents: Vec<((u64, u32), Extent)>,
+    /// They follow the extents, since format 13.
+    #[serde(skip)]
+    groups: Vec<SavedLevel>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -218,6 +225,7 @@ impl Manifest {
     pub fn new(hash_seed: u64, layout: &Layout, states: &BTreeMap<RangeId, Bytes>) -> Self {
         let runs = layout.partitions().iter().flat_map(|partition| &partition.runs);
         let runs = runs.chain(layout.retained.iter().flat_map(|retained| &retained.runs));
+        let runs = runs.chain(layout.groups.iter().map(|group| &group.filter));
         let indexes = layout.partitions().iter().flat_map(|partition| &partition.catalog.indexes);
         let indexes = indexes.chain(layout.levels.iter().map(|level| &level.index));
         let tables = runs.map(|run| &run.table).chain(indexes.map(|index| &index.table));
@@ -240,6 +248,7 @@ impl Manifest {
             partitions: layout.partitions().iter().map(list).collect(),
             retained: layout.retained.iter().map(list_retained).collect(),
             levels: layout.levels.iter().map(Level::save).collect(),
+            groups: layout.groups.iter().map(Group::save).collect(),
             extents: layout
                 .runs()
                 .into_iter()
@@ -249,14 +258,15 @@ impl Manifest {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        wire::encode(&(self, &self.levels, &self.extents))
+        wire::encode(&(self, &self.levels, &self.extents, &self.groups))
     }
 
     pub fn decode(mut bytes: &[u8]) -> Result<Self> {
         let manifest: Self = wire::take(&mut bytes)?;
         let levels = if bytes.is_empty() { Vec::new() } else { wire::take(&mut bytes)? };
-        let extents = if bytes.is_empty() { Vec::new() } else { wire::decode(bytes)? };
-        Ok(Self { levels, extents, ..manifest })
+        let extents = if bytes.is_empty() { Vec::new() } else { wire::take(&mut bytes)? };
+        let groups = if bytes.is_empty() { Vec::new() } else { wire::decode(bytes)? };
+        Ok(Self { levels, extents, groups, ..manifest })
     }
 
     /// Opens the runs and indexes that it names.
@@ -289,7 +299,12 @@ impl Manifest {
             let index = open_each(&[index], &tables, &mut indexes, IdIndex::recover)?.pop();
             layout.levels.extend(index.filter(|it| !it.is_lost).map(|it| Level::new(it, runs)));
         }
+        for SavedLevel { index, runs: own } in self.groups {
+            let filter = open_each(&[index], &tables, &mut runs, Run::recover)?.pop();
+            layout.groups.extend(filter.filter(|it| !it.is_lost()).map(|it| Group::new(it, own)));
+        }
         layout.link_levels();
+        layout.link_groups();
         Ok((layout, self.states.into_iter().map(|(range, it)| (range, it.into())).collect()))
     }
 }

@@ -1,7 +1,7 @@
 //! Levels of ids, which keep the look-up of a random id from growing with the history.
 //!
-//! A new id must be in no run, and each run has a filter of its own. So once look-ups go through many
-//! sealed runs, their ids are merged into an [`IdIndex`], called a *level*. Levels merge with each other, as in
+//! A new id must be in no run, and each run or [group](super::groups) has a filter of its own. So once look-ups go
+//! through many of those, the ids of sealed runs are merged into an [`IdIndex`], called a *level*. Levels merge with each other, as in
 //! a leveled LSM tree, so there are few. Each id has its run's newest timestamp, which tells where its record is.
 //!
 //! ```text
@@ -37,8 +37,8 @@ use crate::Result;
 const LEVEL_RATIO: u64 = 3;
 /// A level stops growing at this many of the smallest epochs. No other compaction runs during its merge.
 const MAX_LEVEL_EPOCHS: u64 = 128;
-/// The filters of sealed runs that are in no level may take one part in this many of the memory for filters.
-const LOOSE_FILTER_SHARE: usize = 5;
+/// The filters that look-ups probe for want of a level may take one part in this many of the memory that levels leave.
+const LOOSE_FILTER_SHARE: usize = 2;
 
 type Runs<'a> = BTreeMap<(u64, u32), &'a Arc<Run>>;
 
@@ -50,7 +50,7 @@ pub struct Level {
     is_damaged: Arc<AtomicBool>,
 }
 
-/// A [`Level`] in the manifest. Its table is newer than its runs', so no later run gets the id of one.
+/// A [`Level`] or a [group](super::groups) in the manifest. Its table is newer than its runs', so no later run gets the id of one.
 #[derive(Serialize, Deserialize)]
 pub struct SavedLevel {
     pub index: (u64, u32),
@@ -143,14 +143,16 @@ pub fn next_levels(
     }
     let mut runs = loose_runs(durable, tables);
     runs.retain(|run| is_durable_throughout(run, durable, current));
-    let filter_bytes: usize = runs.iter().map(|run| run.resident_filter_bytes()).sum();
+    let probed = runs.iter().map(|run| durable.probed_for(run));
+    let probed = BTreeMap::from_iter(probed.map(|run| (run.id(), run)));
+    let filter_bytes: usize = probed.values().map(|run| run.resident_filter_bytes()).sum();
     let options = &tables.options;
-    if runs.len() < options.loose_runs
-        && filter_bytes <= options.resident_bytes / LOOSE_FILTER_SHARE
+    if probed.len() < options.loose_runs
+        && filter_bytes <= tables.memory.max_other_bytes() / LOOSE_FILTER_SHARE
     {
         return Ok(None);
     }
-    let in_use = Vec::from_iter(runs.iter().flat_map(|run| run.spans_in_use()));
+    let in_use = Vec::from_iter(probed.values().flat_map(|run| run.spans_in_use()));
     runs.truncate(options.loose_runs);
     let mut inputs = vec![index_of(&runs, durable, tables)?];
 
@@ -186,8 +188,9 @@ fn loose_runs<'a>(layout: &'a Layout, tables: &Tables) -> Vec<&'a Arc<Run>> {
         let unfit = if is_damaged { &partition.runs } else { partition.open_epoch() };
         unfit.iter().for_each(|run| _ = runs.remove(&run.id()));
     }
-    let is_loose =
-        |run: &&Arc<Run>| run.is_probed_often(&tables.options) && !layout.has_level_for(run);
+    let is_loose = |run: &&Arc<Run>| {
+        layout.probed_for(run).is_probed_often(&tables.options) && !layout.has_level_for(run)
+    };
     runs.into_values().filter(is_loose).collect()
 }
 

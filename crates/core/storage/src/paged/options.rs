@@ -22,7 +22,9 @@ pub struct Options {
     pub quick_filters: usize,
     /// A stored filter is cut into pieces of this size, so that a probe need read only one.
     pub filter_piece_bytes: usize,
-    /// The ids of sealed runs are merged into a level once look-ups probe this many, at the latest.
+    /// About this many large runs share one filter of their ids.
+    pub group_runs: usize,
+    /// The ids of sealed runs are merged into a level once look-ups probe this many filters, at the latest.
     pub loose_runs: usize,
     /// A run counts among those after this many look-ups.
     pub loose_run_probes: u32,
@@ -69,6 +71,7 @@ impl Options {
         loads_before_heads: 4,
         quick_filters: 4,
         filter_piece_bytes: 32,
+        group_runs: 2,
         loose_runs: 2,
         loose_run_probes: 2,
         page_bytes: 128,
@@ -100,7 +103,8 @@ impl Options {
             loads_before_heads: 16,
             quick_filters: 128,
             filter_piece_bytes: 4 << 10,
-            loose_runs: 64,
+            group_runs: 8,
+            loose_runs: 48,
             loose_run_probes: 100_000,
             page_bytes: 4 << 10,
             section_pages: 256,

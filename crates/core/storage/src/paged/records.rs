@@ -1,7 +1,7 @@
 //! Whether an id has a record.
 //!
-//! A random id must pass the filter of every run that no [level](super::levels) stands for, and each probe misses the
-//! cache. A tenure asks about several ids at once, all of one range. So each run is searched once for all of them, and
+//! A random id must pass the filter of every run or [group](super::groups) that no [level](super::levels) stands for,
+//! and each probe misses the cache. A tenure asks about several ids at once, all of one range. So each run is searched once for all of them, and
 //! many probes are under way together.
 
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use tally_types::{Key, Record, Timestamp, rank, testhooks::reached};
 
 use super::{
     filter::Filter,
+    groups::Group,
     key_codec::name,
     layout::Partition,
     run::Run,
@@ -68,7 +69,7 @@ impl View {
             lacks[index] &= !filter.may_contain(hash);
         };
         for (run, is_sealed) in
-            self.loose_runs(partition).filter(|it| lowest_id <= it.0.summary.highest_id)
+            self.probed_runs(partition).filter(|it| lowest_id <= it.0.summary.highest_id)
         {
             let (near, mut probed) = (run.sections.near(&ranks), 0);
             for (index, it) in asked.iter_mut().enumerate() {
@@ -113,6 +114,39 @@ impl View {
         })
     }
 
+    /// The same, but a group's filter takes the place of its runs.
+    #[inline]
+    fn probed_runs<'a>(
+        &'a self,
+        partition: &'a Partition,
+    ) -> impl Iterator<Item = (&'a Arc<Run>, bool)> {
+        let mut last = None::<&Arc<Run>>;
+        self.loose_runs(partition).filter_map(move |(run, is_sealed)| {
+            let run = self.layout.probed_for(run);
+            last.replace(run).is_none_or(|last| !Arc::ptr_eq(last, run)).then_some((run, is_sealed))
+        })
+    }
+
+    fn record_in_group(
+        &self,
+        partition: &Partition,
+        group: &Group,
+        key: &Key,
+        hash: u64,
+    ) -> Result<Option<Record>> {
+        for (run, _) in self.loose_runs(partition) {
+            if Arc::ptr_eq(self.layout.probed_for(run), &group.filter)
+                && let Some(section) = run.section_for_record(key)
+                && run.may_have_once(section, hash)?
+                && let Some(record) = record_in(run, key)?
+            {
+                reached("record found through a group");
+                return Ok(Some(record));
+            }
+        }
+        Ok(None)
+    }
+
     /// Looks for a record. Nearly always there is none, and the filters say so.
     pub fn record(&self, key: &Key) -> Result<Option<Record>> {
         let (partition, hash) = (self.layout.find(key, Timestamp::MAX), self.options.hash(key));
@@ -122,18 +156,23 @@ impl View {
             }
         }
         // All the sections are found before any filter is read, so that the cache misses overlap.
-        let sections = self.loose_runs(partition).filter_map(|(run, is_sealed)| {
+        let sections = self.probed_runs(partition).filter_map(|(run, is_sealed)| {
             let section = run.section_for_record(key)?;
             run.count_probes(is_sealed.into(), &self.options);
             section.resident_filter().inspect(|filter| filter.prefetch(hash));
             Some((run, section))
         });
         for (run, section) in SmallVec::<[_; 64]>::from_iter(sections) {
-            if run.may_have(section, hash)?
-                && let Some(record) = record_in(run, key)?
-            {
+            let found = match self.layout.groups.iter().find(|it| Arc::ptr_eq(&it.filter, run)) {
+                Some(group) if group.may_have(key, hash)? => {
+                    self.record_in_group(partition, group, key, hash)?
+                }
+                None if run.may_have(section, hash)? => record_in(run, key)?,
+                _ => None,
+            };
+            if found.is_some() {
                 reached("record found in a stored run");
-                return Ok(Some(record));
+                return Ok(found);
             }
         }
         for level in &self.layout.levels {

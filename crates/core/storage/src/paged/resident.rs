@@ -9,7 +9,7 @@
 //! positive costs one read in any index, so the small indexes get more bits, as in Dayan, Athanassoulis and
 //! Idreos, *Monkey* (2017).
 //!
-//! [Heads](super::heads) come last. They are made only while a quarter of the rest is free, and are evicted before a
+//! [Heads](super::heads) come last. They are made only while much of the rest is free, and are evicted before a
 //! filter that was used as lately. So when they do not fit, they are not made again and again.
 
 use std::sync::{
@@ -85,7 +85,7 @@ impl Usage {
 
     /// The usage of something that is to be evicted before other things of its age.
     pub fn lesser(self) -> Self {
-        Self { age: self.age.saturating_add(IN_USE_FOR / 2), ..self }
+        Self { age: self.age.saturating_add(2), ..self }
     }
 }
 

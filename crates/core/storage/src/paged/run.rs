@@ -16,6 +16,7 @@ use std::{
     },
 };
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tally_types::{
     Key, Position, Span, Timestamp, count_through, rank,
@@ -208,6 +209,8 @@ pub struct Run {
     pub root_block: u32,
     /// The table of the newest [level](super::levels) that has its ids, or zero.
     pub level: AtomicU64,
+    /// The table of the [group](super::groups) that has its ids, or zero.
+    pub group: AtomicU64,
     /// How many look-ups of records have needed its filters, until that is often.
     probes: AtomicU32,
     extent: OnceLock<Box<Extent>>,
@@ -215,8 +218,17 @@ pub struct Run {
 
 impl Run {
     fn new(summary: Summary, sections: Vec<Section>, table: Arc<Table>, root_block: u32) -> Self {
-        let (level, probes, extent) = Default::default();
-        Self { summary, sections: Index::new(sections), table, root_block, level, probes, extent }
+        let (level, group, probes, extent) = Default::default();
+        Self {
+            summary,
+            sections: Index::new(sections),
+            table,
+            root_block,
+            level,
+            group,
+            probes,
+            extent,
+        }
     }
 
     /// Only the span of time in its summary counts.
@@ -401,19 +413,28 @@ impl Run {
         }
     }
 
-    /// Whether a section may have the key with this hash.
+    /// Whether a section may have the key with this hash. Its filter is brought into memory, if there is room.
     #[inline]
     pub fn may_have(&self, section: &Section, hash: u64) -> Result<bool> {
+        match (section.filter.get(), section.filter_block) {
+            (Some(filter), _) => Ok(filter.may_contain(hash)),
+            (None, Some(first)) if self.table.has_room() => self.load_filter(section, first, hash),
+            (None, _) => self.may_have_once(section, hash),
+        }
+    }
+
+    /// The same, for a filter that is seldom needed.
+    pub fn may_have_once(&self, section: &Section, hash: u64) -> Result<bool> {
         let Some(first) = section.filter_block else { return Ok(true) };
-        if let Some(filter) = section.filter.get() {
+        if let Some(filter) = section.filter.peek() {
             return Ok(filter.may_contain(hash));
         }
-        let pieces = first..section.index_block;
-        if !self.table.has_room() {
-            let read = |piece| self.table.read(first + piece as u32, Access::Point);
-            return Filter::probe_stored(hash, pieces.len(), read);
-        }
-        let pieces = pieces.map(|block| self.table.read(block, Access::Scan));
+        let read = |piece| self.table.read(first + piece as u32, Access::Point);
+        Filter::probe_stored(hash, (first..section.index_block).len(), read)
+    }
+
+    fn load_filter(&self, section: &Section, first: u32, hash: u64) -> Result<bool> {
+        let pieces = (first..section.index_block).map(|block| self.table.read(block, Access::Scan));
         let encoded = pieces.collect::<Result<Vec<_>>>()?.concat();
         Ok(self
             .table
@@ -480,6 +501,7 @@ impl Run {
         let sections = self.sections.items.iter().map(copy).collect();
         Self {
             level: self.level.load(Relaxed).into(),
+            group: self.group.load(Relaxed).into(),
             probes: self.probes.load(Relaxed).into(),
             extent: self.extent.clone(),
             ..Self::new(self.summary, sections, Arc::clone(&self.table), self.root_block)
@@ -581,22 +603,36 @@ impl RunWriter {
     }
 
     fn end_section(&mut self, table: &mut TableWriter) -> Result<()> {
-        let mut filter_block = None;
-        if self.summary.kind == Kind::History {
-            for piece in Filter::encode(&self.hashes, self.options.filter_piece_bytes) {
-                filter_block.get_or_insert(table.add(piece)?);
-            }
-        }
-        self.summary.highest_id = self.summary.highest_id.max(self.highest_id);
-        let bytes = self.pages.iter().map(|page| u64::from(page.bytes)).sum();
-        let blocks = (table.add(wire::encode(&self.pages).into())?, filter_block);
+        let filter = match self.summary.kind {
+            Kind::History => Filter::encode(&self.hashes, self.options.filter_piece_bytes),
+            _ => Vec::new(),
+        };
         let (first, highest_id) = (self.pages[0].first.clone(), mem::take(&mut self.highest_id));
-        self.sections.push(Section::new(first, bytes, highest_id, blocks));
+        self.add_section(first, highest_id, filter, table)?;
         if let Some((writer, made)) = &mut self.heads {
             made.push(writer.finish());
         }
         self.pages.clear();
         self.hashes.clear();
+        Ok(())
+    }
+
+    /// Adds a section with the pieces of this filter, and with the pages since the last section, if there are any.
+    pub fn add_section(
+        &mut self,
+        first: Position,
+        highest_id: u128,
+        filter: Vec<Bytes>,
+        table: &mut TableWriter,
+    ) -> Result<()> {
+        let mut filter_block = None;
+        for piece in filter {
+            filter_block.get_or_insert(table.add(piece)?);
+        }
+        self.summary.highest_id = self.summary.highest_id.max(highest_id);
+        let bytes = self.pages.iter().map(|page| u64::from(page.bytes)).sum();
+        let blocks = (table.add(wire::encode(&self.pages).into())?, filter_block);
+        self.sections.push(Section::new(first, bytes, highest_id, blocks));
         Ok(())
     }
 

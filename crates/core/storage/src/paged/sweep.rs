@@ -32,7 +32,8 @@ pub struct Sweep {
 impl Sweep {
     /// `None` if nothing needs to be evicted.
     pub fn of(layout: &Layout, memory: &Memory) -> Option<Self> {
-        let runs = layout.runs().into_values().collect::<Vec<_>>();
+        let groups = layout.groups.iter().map(|group| &group.filter);
+        let runs = layout.runs().into_values().chain(groups).collect::<Vec<_>>();
         let archived = layout.partitions().iter().flat_map(|it| &it.catalog.indexes);
         let indexes = archived.chain(layout.levels.iter().map(|level| &level.index));
         let indexes = BTreeMap::from_iter(indexes.map(|index| (index.table.id(), index)));
@@ -73,13 +74,15 @@ impl Sweep {
             }
         };
         layout.levels.iter_mut().for_each(|level| swap(&mut level.index));
+        let swap_run = |run: &mut Arc<Run>| {
+            if let Some(copy) = self.runs.get(&run.id()) {
+                *run = Arc::clone(copy);
+            }
+        };
+        layout.groups.iter_mut().for_each(|group| swap_run(&mut group.filter));
         for partition in layout.partitions_mut() {
             partition.catalog.indexes.iter_mut().for_each(swap);
-            for run in &mut partition.runs {
-                if let Some(copy) = self.runs.get(&run.id()) {
-                    *run = Arc::clone(copy);
-                }
-            }
+            partition.runs.iter_mut().for_each(swap_run);
         }
     }
 }
@@ -140,7 +143,8 @@ fn sweep_runs(mut runs: Vec<&Arc<Run>>, memory: &Memory) -> RunCopies {
     if excess == 0 {
         return BTreeMap::new();
     }
-    runs.sort_by_key(|run| run.summary.newest);
+    // A group has no entries, and each commit needs it.
+    runs.sort_by_key(|run| (run.summary.oldest > run.summary.newest, run.summary.newest));
     let mut groups = BTreeMap::<_, usize>::new();
     for (place, run) in runs.iter().enumerate() {
         for slot in run.slots().filter(|slot| slot.bytes > 0) {

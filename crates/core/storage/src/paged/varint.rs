@@ -6,11 +6,13 @@ const MORE: u64 = 0x8080_8080_8080_8080;
 /// Appends `value`, seven bits to a byte.
 #[inline(always)]
 pub fn put(out: &mut Vec<u8>, value: u64) {
-    if value >> 56 != 0 {
+    if value < 0x80 {
+        return out.push(value as u8);
+    } else if value >> 56 != 0 {
         return put_bytewise(out, value);
     }
     // As in `take`, there is no branch for each byte.
-    let (start, last) = (out.len(), (value | 1).ilog2() / 7);
+    let (start, last) = (out.len(), value.ilog2() / 7);
     let halves = value & 0x0fff_ffff | value >> 28 << 32;
     let fourteens = halves & 0x0000_3fff_0000_3fff | (halves & 0x0fff_c000_0fff_c000) << 2;
     let sevens = fourteens & 0x007f_007f_007f_007f | (fourteens & 0x3f80_3f80_3f80_3f80) << 1;
@@ -69,7 +71,11 @@ pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
 /// Reads what [`put`] wrote, and moves past it.
 #[inline(always)]
 pub fn take(bytes: &mut &[u8]) -> Option<u64> {
-    // Lengths vary from one number to the next, so a branch for each byte is often mispredicted.
+    if let [first @ ..0x80, rest @ ..] = *bytes {
+        *bytes = rest;
+        return Some((*first).into());
+    }
+    // Longer lengths vary from one number to the next, so a branch for each byte is often mispredicted.
     if let Some(word) = bytes.first_chunk().copied().map(u64::from_le_bytes)
         && let ends @ 1.. = !word & MORE
     {
