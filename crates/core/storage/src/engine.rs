@@ -291,6 +291,10 @@ pub trait Engine: Send + Sync {
     /// Answers a query from the batches written so far. It never waits for the archive.
     fn query(&self, query: &Query) -> Result<Answer>;
 
+    /// A hint that this thread is about to ask for the [heads](Query::Head) of these rows, a few dozen at most.
+    /// Together they cost less.
+    fn prefetch_heads(&self, _keys: &[&Key]) {}
+
     /// Answers any query, with the help of the archive.
     fn query_archive(&self, query: &Query, archive: &Arc<dyn Archive>) -> Result<Answer>;
 

@@ -629,6 +629,10 @@ impl Engine for PagedEngine {
         self.answer(&self.view(), query).or_else(as_answer)
     }
 
+    fn prefetch_heads(&self, keys: &[&Key]) {
+        self.view().prefetch_heads(keys);
+    }
+
     fn query_archive(&self, query: &Query, archive: &Arc<dyn Archive>) -> Result<Answer> {
         let view = View { archive: Some(Arc::clone(archive)), ..View::clone(&self.view()) };
         self.answer(&view, query).or_else(as_answer)

@@ -79,6 +79,7 @@ impl Books {
     /// Returns how many blocks that took.
     fn load_every_row(&self) -> usize {
         let load = |(row, head): (u64, &Head)| {
+            self.engine.prefetch_heads(&[&key(row, 1, ""), &key(ROWS + row, 1, "")]);
             let (answer, blocks) = self.ask(Query::Head(key(row, 1, "")));
             assert_eq!(answer, Answer::Head(head.clone()), "row {row}");
             blocks

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tally_storage::{
     Answer, Archive, Engine, Error, Options, PagedEngine, Query, RecordFilter, Result, Write,
 };
-use tally_types::{Position, RangeId};
+use tally_types::{Key, Position, RangeId};
 
 use self::{rocks::RocksStore, shredder::Shredder};
 use crate::{format, io_error};
@@ -113,6 +113,10 @@ impl Engine for DiskEngine {
 
     fn query(&self, query: &Query) -> Result<Answer> {
         self.engine.query(query)
+    }
+
+    fn prefetch_heads(&self, keys: &[&Key]) {
+        self.engine.prefetch_heads(keys);
     }
 
     fn query_archive(&self, query: &Query, archive: &Arc<dyn Archive>) -> Result<Answer> {

@@ -187,6 +187,10 @@ fn compare(disk: &dyn Engine, memory: &dyn Engine, query: &Query) {
             assert_eq!(disk.bytes == 0, memory.bytes == 0, "{query:?}");
             assert_eq!(disk.middle.is_some(), memory.middle.is_some(), "{query:?}");
         }
+        Query::Head(key) => {
+            disk.prefetch_heads(&[key, &Key::default()]);
+            assert_eq!(disk.query(query).unwrap(), memory.query(query).unwrap(), "{query:?}");
+        }
         _ => assert_eq!(disk.query(query).unwrap(), memory.query(query).unwrap(), "{query:?}"),
     }
 }

@@ -7,6 +7,7 @@
 use std::{iter::successors, ops::Range, sync::Arc};
 
 use parking_lot::RwLock;
+use smallvec::SmallVec;
 use tally_types::{Head, Span, Timestamp, prefetch};
 
 use super::{Options, run::Run};
@@ -60,6 +61,15 @@ impl Contents {
     /// The newest link in a hash's bucket.
     fn first_link(&self, hash: u64) -> Option<&Link> {
         self.link(self.buckets[self.bucket(hash)])
+    }
+
+    /// Prefetches the first links of each hash's chain.
+    #[inline]
+    fn prefetch(&self, hashes: &[u64]) {
+        hashes.iter().for_each(|hash| prefetch(&self.buckets[self.bucket(*hash)]));
+        let first_links = || hashes.iter().filter_map(|hash| self.first_link(*hash));
+        first_links().for_each(prefetch);
+        first_links().filter_map(|link| self.link(link.older)).for_each(prefetch);
     }
 
     /// The links of the key with this hash, newest first, each with its place plus one.
@@ -152,14 +162,26 @@ impl Buffer {
         }
     }
 
+    /// Prefetches what [`Self::find_head`] will read of the keys with these hashes.
+    pub fn prefetch_heads(&self, hashes: &[u64]) {
+        let contents = self.contents.read();
+        contents.prefetch(hashes);
+        let found = hashes.iter().filter_map(|hash| contents.batches_with(*hash).next());
+        let found = found
+            .filter_map(|(number, entry)| Some((contents.batches[number].table.batch()?, entry)));
+        let found = SmallVec::<[_; 64]>::from_iter(found);
+        found.iter().for_each(|(batch, entry)| prefetch(&batch.starts[*entry]));
+        found
+            .iter()
+            .filter_map(|(batch, entry)| batch.bytes_from(*entry).first_chunk::<64>())
+            .for_each(prefetch);
+    }
+
     /// Clears the place in `lacks` of each key that a batch may have, given the keys' hashes. It does
     /// not wait for a writer.
     pub fn keep_surely_lacked(&self, hashes: &[u64], lacks: &mut [bool]) {
         let Some(contents) = self.contents.try_read() else { return lacks.fill(false) };
-        hashes.iter().for_each(|hash| prefetch(&contents.buckets[contents.bucket(*hash)]));
-        let first_links = || hashes.iter().filter_map(|hash| contents.first_link(*hash));
-        first_links().for_each(prefetch);
-        first_links().filter_map(|link| contents.link(link.older)).for_each(prefetch);
+        contents.prefetch(hashes);
         for (hash, lacks) in hashes.iter().zip(lacks) {
             *lacks &= contents.links_with(*hash).next().is_none();
         }

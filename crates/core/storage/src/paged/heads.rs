@@ -21,6 +21,8 @@ use crate::Result;
 const HEADS_PER_PAGE: usize = 16;
 /// About a page of accounts.
 const PREFETCH_BYTES: usize = 256;
+/// A search first looks among so many pages on each side of its guess.
+const FIRST_REACH: usize = 8;
 
 /// The newest version of each row, without its delta and cause.
 #[derive(Debug)]
@@ -158,17 +160,38 @@ impl Heads {
         Ok(low)
     }
 
+    /// The page that would have this rank, if the rows were evenly spread.
+    fn guess(&self, rank: u128) -> usize {
+        let (Some(first), Some(last)) = (self.starts.first(), self.starts.last()) else { return 0 };
+        let (offset, width) =
+            (rank.clamp(first.rank(), last.rank()) - first.rank(), last.rank() - first.rank());
+        let dropped = (u128::BITS - width.leading_zeros()).saturating_sub(u32::BITS);
+        let [offset, width] = [offset, width].map(|it| (it >> dropped) as u64);
+        (offset * (self.starts.len() as u64 - 1) / width.max(1)) as usize
+    }
+
+    /// Prefetches what [`Self::prefetch_page`] will most likely read.
+    pub fn prefetch_starts(&self, key: &[u8]) {
+        let guess = self.guess(rank(key));
+        prefetch(
+            &self.starts
+                [guess.saturating_sub(FIRST_REACH)..self.starts.len().min(guess + FIRST_REACH)],
+        );
+    }
+
+    /// Prefetches the page that most likely has a key.
+    pub fn prefetch_page(&self, key: &[u8]) {
+        if let Some(page) = self.count_below(rank(key)).checked_sub(1) {
+            let page = &self.pages[self.starts[page].offset..];
+            prefetch(&page[..page.len().min(PREFETCH_BYTES)]);
+        }
+    }
+
     /// How many pages begin with a lower rank. Each step of a binary search would miss the cache, so this first
-    /// looks where that page would be if the rows were evenly spread.
+    /// looks near a [guess](Self::guess).
     fn count_below(&self, rank: u128) -> usize {
         let (starts, is_below) = (&self.starts, |it: &Start| it.rank() < rank);
-        let [Some(first), Some(last)] =
-            [starts.first(), starts.last()].map(|it| it.map(Start::rank))
-        else {
-            return 0;
-        };
-        let guess = (rank.clamp(first, last) - first) as f64 / (last - first).max(1) as f64;
-        let (guess, mut reach) = ((guess * (starts.len() - 1) as f64) as usize, 2);
+        let (guess, mut reach) = (self.guess(rank), FIRST_REACH);
         loop {
             let (low, high) = (guess.saturating_sub(reach), starts.len().min(guess + reach));
             let count = low + starts[low..high].partition_point(is_below);

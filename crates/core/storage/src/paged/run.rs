@@ -335,8 +335,8 @@ impl Run {
 
     /// Prefetches what [`Self::sections_for_row`] will read, and returns its first argument.
     #[inline]
-    pub fn prefetch_row(&self, from: &Position, hash: u64) -> usize {
-        let next = self.sections.count_through(&from.key, from.at);
+    pub fn prefetch_row(&self, key: &[u8], at: Timestamp, hash: u64) -> usize {
+        let next = self.sections.count_through(key, at);
         let last = self.sections.items[..next].last();
         last.and_then(|it| it.filter.peek()).inspect(|filter| filter.prefetch(hash));
         next
@@ -356,6 +356,14 @@ impl Run {
             && sections.items[next].first.key == from.key;
         let is_in_last = next > 0 && self.may_have(&sections.items[next - 1], hash)?;
         Ok(next - usize::from(is_in_last)..next + usize::from(is_in_next))
+    }
+
+    /// The heads in which a row most likely is, by what is in memory, given what [`Self::prefetch_row`] said.
+    #[inline]
+    pub fn likely_heads(&self, next: usize, hash: u64) -> Option<&Heads> {
+        let section = self.sections.items[..next].last()?;
+        let may_have = section.filter.peek().is_none_or(|filter| filter.may_contain(hash));
+        section.heads.peek().filter(|_| may_have).map(|heads| &**heads)
     }
 
     /// A section's heads, if they are in memory.

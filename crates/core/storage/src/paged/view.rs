@@ -73,6 +73,29 @@ impl View {
         Ok(Head::default())
     }
 
+    /// Prefetches what loads of these rows will read. Each load misses the cache several times in a row, so this takes
+    /// one step for all of them before the next.
+    pub fn prefetch_heads(&self, keys: &[&Key]) {
+        let hashes = SmallVec::<[_; 64]>::from_iter(keys.iter().map(|key| self.options.hash(key)));
+        let mut places = Vec::with_capacity(8 * keys.len());
+        for (index, (key, hash)) in keys.iter().zip(&hashes).enumerate() {
+            for run in self.layout.find(key, Timestamp::MAX).runs_as_of(Timestamp::MAX) {
+                places.push((index, run, run.prefetch_row(key, Timestamp::MAX, *hash)));
+            }
+        }
+        self.buffers.iter().for_each(|buffer| buffer.prefetch_heads(&hashes));
+        let newest = places.chunk_by(|a, b| a.0 == b.0).filter_map(|places| {
+            let index = places[0].0;
+            let heads =
+                places.iter().find_map(|(_, run, next)| run.likely_heads(*next, hashes[index]))?;
+            heads.prefetch_starts(keys[index]);
+            Some((heads, keys[index]))
+        });
+        SmallVec::<[_; 64]>::from_iter(newest)
+            .iter()
+            .for_each(|(heads, key)| heads.prefetch_page(key));
+    }
+
     /// The stored runs in which to look for the row of `part` as of `at`, newest first.
     ///
     /// A checkpoint has only the newest version of a row. If the partition starts within the row's
@@ -118,7 +141,7 @@ impl View {
         let (numbers, mut newest) = (partition.first_batch..self.next_batch, None);
         // All the filters are fetched before any is read, so that the cache misses overlap.
         let runs = Self::runs_for_row(partition, part, at);
-        let places = runs.iter().map(|run| run.prefetch_row(&part.start, hash));
+        let places = runs.iter().map(|run| run.prefetch_row(&part.start.key, part.start.at, hash));
         let places = SmallVec::<[_; 16]>::from_iter(places);
         self.buffers.iter().rev().for_each(|it| it.find_head(&numbers, hash, part, &mut newest));
         for (run, place) in runs.into_iter().zip(places) {

@@ -219,6 +219,12 @@ impl Worker {
             if !historical.is_empty() {
                 background.historical.push(historical);
             }
+            let rows = queries
+                .iter()
+                .filter_map(|it| if let Query::Head(key) = &it.1 { Some(key) } else { None });
+            if let rows @ [_, _, ..] = &Vec::from_iter(rows)[..] {
+                self.store.engine().prefetch_heads(rows);
+            }
             timed("look-up", || self.answer(queries));
         }
     }

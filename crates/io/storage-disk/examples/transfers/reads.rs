@@ -11,6 +11,9 @@ use crate::{
     workload::{Workload, row_key},
 };
 
+/// About as many rows as a cold leaseholder asks for at once.
+const ROWS_PER_TURN: usize = 20;
+
 /// Checks new ids as commits do, in groups. Returns how many the record filter could not vouch for.
 pub fn look_up(engine: &dyn Engine, ids: &[Key]) -> Result<usize> {
     let (filter, mut queries) = (engine.record_filter(), 0);
@@ -43,14 +46,19 @@ pub fn ids(engine: &dyn Engine, workload: &mut Workload) -> Result<()> {
 pub fn cold_rows(engine: &dyn Engine, workload: &mut Workload) -> Result<()> {
     let mut accounts = Vec::from_iter((0..workload.accounts()).filter(|it| workload.is_led(*it)));
     accounts.shuffle(&mut workload.rng);
-    let row =
-        |account: &u64| (Query::Head(row_key(*account)), workload.balances[*account as usize]);
+    let row = |account: &u64| (row_key(*account), workload.balances[*account as usize]);
     let rows = Vec::from_iter(accounts.iter().take(1_000_000).map(row));
     let (first, rest) = rows.split_at(rows.len() / 10);
     for (which, rows) in [("first", first), ("next", rest)] {
-        time(&format!("a cold row, of the {which} {}", rows.len()), rows, |(query, balance)| {
-            let Answer::Head(head) = engine.query(query)? else { unreachable!() };
-            assert_eq!(head.row.map(|row| row.total), Some(*balance));
+        let what = format!("{ROWS_PER_TURN} cold rows, of the {which} {}", rows.len());
+        time(&what, &Vec::from_iter(rows.chunks(ROWS_PER_TURN)), |rows| {
+            engine.prefetch_heads(&Vec::from_iter(rows.iter().map(|(key, _)| key)));
+            for (key, balance) in *rows {
+                let Answer::Head(head) = engine.query(&Query::Head(key.clone()))? else {
+                    unreachable!()
+                };
+                assert_eq!(head.row.map(|row| row.total), Some(*balance));
+            }
             Ok(())
         })?;
     }
