@@ -98,6 +98,9 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [memory-layout.md](memory-layout.md): slabs, rings and prefetching, since that thread waits for memory
 - [five-prototypes.md](five-prototypes.md): hashed keys, lists between ranges, commits in lists, one queue and a bare generator, measured and left out
 - [compact-locks.md](compact-locks.md): logging locks in a third of the bytes
+- [written-once.md](written-once.md): sealing an epoch without merging it, packing at the flush, and one filter for a group of runs
+- [cold-rows.md](cold-rows.md): rows' heads in memory, beside the runs that have them
+- [audits.md](audits.md): audits held up cores, and now read less and wait their turn
 - [implied-changes.md](implied-changes.md): versions and records that are worked out from their locks
 - [preloading.md](preloading.md): a new leaseholder loads its rows in pages, paid for by its misses
 
