@@ -28,6 +28,11 @@ Only the last was built.
 
 The index of names does stay for a prefix that few names have, since a scan of sixty million accounts is no way to sum fifty. The totals of all accounts also stay as they were: each range sends one sum.
 
+## Result
+
+A million accounts take 0.63 s by class and date, against 0.25 s for the plain totals: see [the figures](../docs/measurements/trial-balance.md). At 100,000 every kind of audit takes the same 0.19 s, which is
+probably the wait for the safe time. So the ratio of 3.5 between the two sizes says little of how it grows. Ten million accounts were not run.
+
 ## Limits
 
 The merge runs on one thread of the caller. With a thousand nodes, that and not the ranges would bound it. The stretches are independent, so nodes could then merge them and send only classes.
