@@ -18,7 +18,7 @@ use smallvec::SmallVec;
 use tally_types::{
     ArchiveFault, Attempt, Decision, Failure, Key, Lead, Obstacle, Outcome, Overload,
     ProtocolRequest, Record, Refusal, Rejection, Response, Set, SlabHandle, SlabLookup, SlabMap,
-    Span, Timestamp, Transaction, Uptime, Vote,
+    Timestamp, Transaction, Uptime, Vote,
     limits::transaction_weight,
     testhooks::{Bug, planted, reached},
 };
@@ -32,6 +32,7 @@ use self::{
 pub(crate) use self::{claims::IdClaim, recheck::Recheck};
 use crate::{
     LeaseGuard, Referral, Reveals,
+    bounds::Bounds,
     locks::{LockLog, LockTable},
     outbox::{Caller, Effect, Outbox, VoteId},
     rows::Rows,
@@ -48,7 +49,7 @@ const ALSO_TIMED_PER_SECOND: u64 = 100;
 
 /// The rest of the tenure, as the coordinator uses it.
 pub(crate) struct CoordinatorContext<'a, 'b> {
-    pub span: &'a Span,
+    pub span: &'a Bounds,
     pub rows: &'a mut Rows,
     pub guard: &'a mut LeaseGuard<'b>,
     pub out: &'a mut Outbox,
@@ -650,7 +651,7 @@ impl Coordinator {
     }
 
     /// The tenure is ending. Tells every caller that its outcome is unknown.
-    pub fn end(self, span: &Span, out: &mut Outbox) {
+    pub fn end(self, span: &Bounds, out: &mut Outbox) {
         for OpenId { round, waiting, .. } in self.open.into_values() {
             if let Some(round) = round {
                 round.abandon(span, out);

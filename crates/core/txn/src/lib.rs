@@ -233,6 +233,7 @@
 //! [occ]: https://doi.org/10.1145/319566.319567
 //! [spanner]: https://research.google/pubs/pub39966/
 
+mod bounds;
 mod collector;
 mod coordinator;
 mod escrow;

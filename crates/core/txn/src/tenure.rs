@@ -15,6 +15,7 @@ use tally_types::{
 pub use self::{inputs::TenureInput, prefetch::PREFETCH_GROUP};
 use crate::{
     Caller, Effect, HistoricalScan, Locks, Redo, RequestTag, Reveals, TimestampAllocator,
+    bounds::Bounds,
     collector::Collector,
     coordinator::{Coordinator, CoordinatorContext, IdClaim, Want},
     outbox::{Asked, Outbox},
@@ -47,7 +48,7 @@ pub struct LeaseGuard<'a> {
 /// A leaseholder's working state. See the [crate] documentation.
 #[derive(Debug)]
 pub struct Tenure {
-    span: Span,
+    span: Bounds,
     rows: Rows,
     coordinator: Coordinator,
     collector: Option<Collector>,
@@ -67,7 +68,7 @@ impl Tenure {
         horizon: Timestamp,
         index: u64,
     ) -> Self {
-        let locks = &locks.decode();
+        let (span, locks) = (Bounds::new(span), &locks.decode());
         let mut out = Outbox::new(RedoBuilder::new(index, locks));
         let mut rows = Rows::new(floor, locks, guard.uptime, &mut out);
         rows.horizon = horizon;

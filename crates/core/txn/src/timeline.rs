@@ -6,7 +6,7 @@
 
 mod slots;
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 
 use tally_types::{Action, Attempt, SlabHandle, Timestamp, testhooks::reached};
 
@@ -17,12 +17,16 @@ pub(crate) const ALWAYS: RangeInclusive<Timestamp> = Timestamp::ZERO..=Timestamp
 
 /// How many of a row's intents can share one timestamp. Each tie takes another incarnation of some
 /// node, which gave the timestamp out again after a restart.
-const MAX_TIED: u8 = 64;
+const MAX_TIED: u8 = 128;
+/// A busy row settles in long runs of intents that have left the processor's cache.
+const PREFETCH_DISTANCE: usize = 4;
 
-/// The order of the slots at one timestamp. The undecided intents come first, so that no commit
-/// settles while another may still tie with it. Waiters come last, since they must see the commits.
-const PENDING: Range<u8> = 0..MAX_TIED;
-const COMMITTED: Range<u8> = MAX_TIED..2 * MAX_TIED;
+/// An undecided intent at its prepare timestamp, or a committed one at its commit timestamp.
+#[derive(Clone, Copy, Debug)]
+struct Placed {
+    handle: SlabHandle,
+    is_committed: bool,
+}
 
 /// What leaves the front of a [`Timeline`]. `W` is whatever waits.
 #[derive(Debug)]
@@ -36,9 +40,9 @@ pub(crate) enum Slot<W> {
 /// The intents and waiters of one row.
 #[derive(Debug)]
 pub(crate) struct Timeline<W> {
-    /// By timestamp, and then as [`PENDING`] says. An undecided intent is at its prepare timestamp, and nothing behind it
-    /// can go ahead.
-    intents: Slots<(Timestamp, u8), SlabHandle>,
+    /// By timestamp, and then by a number that tells ties apart. Nothing at or behind an undecided intent's
+    /// timestamp can go ahead, so no commit settles while another may still tie with it.
+    intents: Slots<(Timestamp, u8), Placed>,
     /// By timestamp, and then by arrival. They are large, and nearly always come in order. Intents do not, so
     /// each kind has its own list.
     waiters: Slots<(Timestamp, u64), W>,
@@ -85,12 +89,25 @@ impl<W> Timeline<W> {
     }
 
     pub fn intents(&self) -> impl Iterator<Item = SlabHandle> {
-        self.intents.iter().map(|(_, intent)| *intent)
+        self.intents.iter().map(|(_, intent)| intent.handle)
     }
 
-    /// The first intent, if it is undecided.
+    /// An intent that is a few places from settling, if there is one.
+    #[inline]
+    pub fn soon_to_settle(&self) -> Option<SlabHandle> {
+        self.intents.near_front(PREFETCH_DISTANCE).map(|intent| intent.handle)
+    }
+
+    /// An undecided intent that has no other before it.
+    #[inline]
     pub fn blocker(&self) -> Option<SlabHandle> {
-        self.intents.first().filter(|((_, tie), _)| PENDING.contains(tie)).map(|(_, it)| *it)
+        let ((first, _), intent) = self.intents.first()?;
+        if !intent.is_committed {
+            return Some(intent.handle);
+        }
+        self.intents.second_key().filter(|(second, _)| second == first)?;
+        let mut tied = self.intents.iter().take_while(|((at, _), _)| at == first);
+        tied.find(|(_, it)| !it.is_committed).map(|(_, it)| it.handle)
     }
 
     /// Whether the row as of `at` is still to be worked out.
@@ -111,7 +128,7 @@ impl<W> Timeline<W> {
     ) {
         self.escrow.add_intent(action);
         self.youngest = self.youngest.max(attempt);
-        self.insert(prepared, PENDING, intent);
+        self.insert(prepared, Placed { handle: intent, is_committed: false });
     }
 
     /// Notes that the intent which was just added belongs to a promoted attempt of this age.
@@ -134,15 +151,20 @@ impl<W> Timeline<W> {
     pub fn commit(&mut self, prepared: Timestamp, intent: SlabHandle, committed: Timestamp) {
         assert!(committed >= prepared);
         // It usually commits at its own timestamp, and so keeps its place.
-        if !self.intents.rekey((prepared, PENDING.start), &intent, (committed, COMMITTED.start)) {
-            self.remove_pending(prepared, intent);
-            self.insert(committed, COMMITTED, intent);
+        if committed == prepared
+            && let Some(placed) =
+                self.intents.get_mut((prepared, 0)).filter(|it| it.handle == intent)
+        {
+            placed.is_committed = true;
+            return;
         }
+        self.remove_pending(prepared, intent);
+        self.resume_at(committed, intent);
     }
 
     /// Puts back a committed intent that [`Self::pop`] gave out, and that has another turn at `at`.
     pub fn resume_at(&mut self, at: Timestamp, intent: SlabHandle) {
-        self.insert(at, COMMITTED, intent);
+        self.insert(at, Placed { handle: intent, is_committed: true });
     }
 
     pub fn abort(&mut self, prepared: Timestamp, intent: SlabHandle, action: &Action) {
@@ -166,15 +188,17 @@ impl<W> Timeline<W> {
         if self.waiters.first().is_some_and(|((at, _), _)| !self.has_intent_by(*at)) {
             return self.waiters.pop_first().map(|((at, _), waiter)| (at, Slot::Waiting(waiter)));
         }
-        self.intents.first().filter(|((_, tie), _)| room && COMMITTED.contains(tie))?;
-        self.intents.pop_first().map(|((at, _), intent)| (at, Slot::Committed(intent)))
+        if !room || self.blocker().is_some() {
+            return None;
+        }
+        self.intents.pop_first().map(|((at, _), intent)| (at, Slot::Committed(intent.handle)))
     }
 
     /// Takes the first slot if it is another commit at `at`. It belongs in the same version as the
     /// commit that [`Self::pop`] just gave out.
     pub fn pop_tied(&mut self, at: Timestamp) -> Option<SlabHandle> {
-        self.intents.first().filter(|((first, tie), _)| *first == at && COMMITTED.contains(tie))?;
-        self.intents.pop_first().map(|(_, intent)| intent)
+        self.intents.first().filter(|((first, _), intent)| *first == at && intent.is_committed)?;
+        self.intents.pop_first().map(|(_, intent)| intent.handle)
     }
 
     /// Takes out the waiters in a span of timestamps that `chosen` accepts.
@@ -186,9 +210,9 @@ impl<W> Timeline<W> {
         self.waiters.extract_if((*span.start(), 0)..=(*span.end(), u64::MAX), chosen)
     }
 
-    /// Puts an intent at the first of these sequence numbers that is free.
-    fn insert(&mut self, at: Timestamp, numbers: Range<u8>, intent: SlabHandle) {
-        for tie in numbers {
+    /// Puts an intent at the first number for ties that is free.
+    fn insert(&mut self, at: Timestamp, intent: Placed) {
+        for tie in 0..MAX_TIED {
             if self.intents.try_insert((at, tie), intent) {
                 return;
             }
@@ -199,9 +223,8 @@ impl<W> Timeline<W> {
 
     /// Takes an undecided intent out of the order. The escrow still counts it.
     pub fn remove_pending(&mut self, prepared: Timestamp, intent: SlabHandle) {
-        let is_it = |pending: &SlabHandle| *pending == intent;
-        let was_there =
-            PENDING.into_iter().any(|tie| self.intents.remove_if((prepared, tie), is_it));
+        let is_it = |placed: &Placed| placed.handle == intent && !placed.is_committed;
+        let was_there = (0..MAX_TIED).any(|tie| self.intents.remove_if((prepared, tie), is_it));
         assert!(was_there, "{intent:?} is no undecided intent at {prepared}");
     }
 }

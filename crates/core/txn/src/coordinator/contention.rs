@@ -5,11 +5,10 @@
 use std::time::Duration;
 
 use tally_types::{
-    Action, Attempt, Expect, Op, Overload, Patience, Priority, Rejection, Span, Timestamp,
-    Transaction,
+    Action, Attempt, Expect, Op, Overload, Patience, Priority, Rejection, Timestamp, Transaction,
 };
 
-use crate::{outbox::VoteId, row::uses_counter};
+use crate::{bounds::Bounds, outbox::VoteId, row::uses_counter};
 
 /// How many prepares an id may waste on attempts that abort rather than wait.
 const MAX_WASTED_PREPARES: usize = 32;
@@ -94,7 +93,7 @@ pub(super) struct Contention {
 
 impl Contention {
     /// Plans an attempt that begins at `began`, for the coordinator of `span`.
-    pub fn plan(&self, transaction: &Transaction, began: Timestamp, span: &Span) -> Plan {
+    pub fn plan(&self, transaction: &Transaction, began: Timestamp, span: &Bounds) -> Plan {
         let ops = &transaction.ops;
         // A sweep's other rows cannot be asked until its first has measured the amount.
         let contended =

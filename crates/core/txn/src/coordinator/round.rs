@@ -24,6 +24,7 @@ use super::{
     decline::{Decline, Next, Progress, Refused, first_steps},
 };
 use crate::{
+    bounds::Bounds,
     locks::{LockLog, LockNumber, StagingRecord},
     outbox::{Asked, CommitTimes, Effect, Outbox, VoteId},
     rows::Writer,
@@ -313,7 +314,7 @@ impl Round {
     }
 
     /// How far an operation has got, while no row has refused.
-    fn progress(&self, op: u32, span: &Span) -> Progress {
+    fn progress(&self, op: u32, span: &Bounds) -> Progress {
         let is_asked = match self.phase {
             Phase::First => false,
             Phase::Local => is_local(&self.transaction().ops[op as usize], span),
@@ -570,7 +571,7 @@ impl Round {
     /// nothing of an attempt that is still at its first row. So that row is told to abort.
     /// Otherwise it would admit the attempt later, and block its whole wait queue until it had
     /// asked for the decision.
-    pub fn abandon(self, span: &Span, out: &mut Outbox) {
+    pub fn abandon(self, span: &Bounds, out: &mut Outbox) {
         let (Phase::First | Phase::Local, Some(first_op)) = (self.phase, self.plan.first_op) else {
             return;
         };
@@ -618,7 +619,7 @@ impl Round {
 
 /// Whether the operation goes straight to this range's rows. A claim must pass its id's coordinator, so
 /// it is sent as a prepare even to this range.
-fn is_local(op: &Op, span: &Span) -> bool {
+fn is_local(op: &Op, span: &Bounds) -> bool {
     span.contains_key(&op.key) && !op.action.is_claim()
 }
 

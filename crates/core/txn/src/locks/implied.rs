@@ -3,15 +3,15 @@
 //! A replica that applies a redo only notes which segments that takes. The engine's writer reads them later, on
 //! its own thread, and reads each segment once for all of a range's redos in its batch.
 
-use std::{collections::VecDeque, ops::Range};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
-use tally_storage::{Body, ChangeSource, Packed, PackedKey};
-use tally_types::{Action, Attempt, Outcome, Timestamp, wire::Malformed};
+use tally_storage::{Body, ChangeSource, Packed, PackedKey, varint};
+use tally_types::{Attempt, Outcome, prefetch, wire::Malformed};
 
 use super::{
     Locks, outcomes,
-    segment::{Decoder, Memo, ParsedChange, ShortRow},
+    segment::{Addition, Decoder, Memo, ParsedChange},
 };
 
 /// The implied changes of some redos of one range.
@@ -73,11 +73,23 @@ impl ChangeSource for ImpliedChanges {
             reader.locks.clear();
             reader.names.clear();
             reader.locks.reserve(chain.iter().map(|it| it.0.len()).sum::<usize>() / LOCK_BYTES);
-            for (segment, outcomes) in chain {
+            chain.iter().take(PREFETCH_DISTANCE).for_each(prefetch_redo);
+            for (place, (segment, outcomes)) in chain.iter().enumerate() {
+                chain.get(place + PREFETCH_DISTANCE).into_iter().for_each(prefetch_redo);
                 reader.read(segment, outcomes, take).ok_or(Malformed::Id)?;
             }
         }
         Ok(())
+    }
+}
+
+/// Another core wrote the segments, each in a place of its own. So their starts are fetched this many ahead.
+const PREFETCH_DISTANCE: usize = 2;
+const PREFETCH_BYTES: usize = 1024;
+
+fn prefetch_redo((segment, outcomes): &(Bytes, Bytes)) {
+    for bytes in [segment, outcomes] {
+        prefetch(&bytes[..bytes.len().min(PREFETCH_BYTES)]);
     }
 }
 
@@ -86,21 +98,22 @@ const LOCK_BYTES: usize = 14;
 
 /// As much of a lock as its implied change needs.
 struct Lock<'a> {
-    /// Its name is in [`Reader::names`].
-    id: PackedKey<Range<usize>>,
+    /// With the bounds of its name in [`Reader::names`].
+    id: PackedKey<(usize, usize)>,
     terms: Terms<'a>,
 }
 
 enum Terms<'a> {
-    Addition { row: ShortRow, prepared: Timestamp, delta: i64 },
-    StagingRecord { attempt: Attempt, memo: Memo<'a> },
+    Addition(Addition),
+    StagingRecord(Attempt, Memo<'a>),
+    ImpliesNothing,
 }
 
 #[derive(Default)]
 struct Reader<'a> {
     decoder: Decoder<'a>,
-    /// The locks of the chain so far, by number. One that has been removed, or can imply nothing, is `None`.
-    locks: Vec<Option<Lock<'a>>>,
+    /// The locks of the chain so far, by number.
+    locks: Vec<Lock<'a>>,
     names: Vec<u8>,
     scratch: Vec<u8>,
 }
@@ -116,13 +129,11 @@ impl<'a> Reader<'a> {
         let mut outcomes = (!outcomes.is_empty()).then(|| outcomes::Decoder::new(outcomes));
         while !self.decoder.is_finished() {
             let terms = match self.decoder.change(None)? {
-                ParsedChange::Intent { row, prepared, action: Action::Add(delta) } => {
-                    row.short().map(|row| Terms::Addition { row, prepared, delta })
-                }
-                ParsedChange::Intent { .. } => None,
+                ParsedChange::Addition(addition) => Terms::Addition(addition),
                 ParsedChange::StagingRecord(memo) => {
-                    Some(Terms::StagingRecord { attempt: self.decoder.attempt(), memo })
+                    Terms::StagingRecord(self.decoder.attempt(), memo)
                 }
+                ParsedChange::Intent => Terms::ImpliesNothing,
                 ParsedChange::Removal { age } => {
                     if let Some(outcomes) = &mut outcomes
                         && outcomes.advance()?
@@ -132,12 +143,10 @@ impl<'a> Reader<'a> {
                     continue;
                 }
             };
-            let lock = terms.map(|terms| {
-                let start = self.names.len();
-                let id = self.decoder.id().map(|name| self.names.extend_from_slice(name));
-                Lock { id: id.map(|()| start..self.names.len()), terms }
-            });
-            self.locks.push(lock);
+            let (PackedKey { owner, shape, name }, start) = (self.decoder.id(), self.names.len());
+            varint::put_bytes(&mut self.names, name);
+            let id = PackedKey { owner, shape, name: (start, self.names.len()) };
+            self.locks.push(Lock { id, terms });
         }
         outcomes.is_none_or(|it| it.is_finished()).then_some(())
     }
@@ -150,23 +159,23 @@ impl<'a> Reader<'a> {
         take: &mut dyn FnMut(&[u8], &Packed),
     ) -> Option<()> {
         let number = self.locks.len().checked_sub(age.try_into().ok()?)?;
-        let Lock { id, terms } = self.locks.get_mut(number)?.take()?;
-        let id = id.map(|name| &self.names[name]);
-        match terms {
-            Terms::Addition { row: key, prepared, delta } => {
+        let Lock { id: PackedKey { owner, shape, name: (start, end) }, terms } =
+            self.locks.get(number)?;
+        let id = PackedKey { owner: *owner, shape: *shape, name: &self.names[*start..*end] };
+        match *terms {
+            Terms::Addition(ref addition @ Addition { prepared, delta, .. }) => {
                 let (time, row) = (outcomes.time(prepared)?, outcomes.row(delta)?);
-                let (total, cause) = (row.total, Some(id));
+                let (total, cause, key) = (row.total, Some(id), addition.row());
                 let body = Body::Version { row: Some(row), total, delta, cause, tied: &[] };
-                let key = key.bytes();
                 take(key, &Packed { key: PackedKey::new(key, &mut self.scratch), time, body });
             }
-            Terms::StagingRecord { attempt, memo: Memo { bytes: memo, owner_place } } => {
-                let time = outcomes.time(attempt.began)?;
-                let body =
-                    Body::Record { attempt, outcome: &Outcome::Committed, memo, owner_place };
+            Terms::StagingRecord(attempt, Memo { bytes: memo, owner_place }) => {
+                let (time, outcome) = (outcomes.time(attempt.began)?, &Outcome::Committed);
+                let body = Body::Record { attempt, outcome, memo, owner_place };
                 id.unpack(&mut self.scratch);
                 take(&self.scratch, &Packed { key: id, time, body });
             }
+            Terms::ImpliesNothing => return None,
         }
         Some(())
     }

@@ -30,7 +30,7 @@ mod format9;
 use tally_storage::IdCodec;
 use tally_types::{Action, Attempt, Key, TimestampLane, Value, wire};
 
-pub(super) use self::decoder::{Decoder, Memo, ParsedChange, ShortRow, decode};
+pub(super) use self::decoder::{Addition, Decoder, Memo, ParsedChange, decode};
 use super::{Intent, StagingRecord};
 
 /// Begins a segment. In format 9, that would be a removal of no lock.
@@ -98,6 +98,7 @@ struct Context {
 }
 
 impl Context {
+    #[inline]
     fn last_began(&self) -> u64 {
         self.attempt.map_or(0, |attempt| attempt.began.0)
     }
@@ -120,31 +121,37 @@ impl Context {
         (self.owner, self.attempt) = (owner, Some(attempt));
     }
 
+    #[inline]
     fn note_row(&mut self, row: &Key) {
         (self.row_rank, self.row_length) = (row.rank(), row.len());
     }
 
     /// The rank that the last row would have with this owner.
+    #[inline]
     fn rank_with(&self, owner: u64) -> u128 {
         self.row_rank & !(u128::from(u64::MAX) << OWNER_SHIFT) | u128::from(owner) << OWNER_SHIFT
     }
 
     /// Whether the row differs from the last only in its owner, and its rank has all of it.
+    #[inline]
     fn is_alike(&self, row: &Key) -> bool {
         row.len() <= MAX_SHORT_ROW_BYTES
             && (row.rank(), row.len()) == (self.rank_with(owner(row)), self.row_length)
     }
 }
 
+#[inline]
 fn owner(key: &Key) -> u64 {
     (key.rank() >> OWNER_SHIFT) as u64
 }
 
 /// Maps small numbers of either sign to small numbers.
+#[inline]
 pub(super) fn zigzag(difference: u64) -> u64 {
     difference << 1 ^ (difference.cast_signed() >> 63).cast_unsigned()
 }
 
+#[inline]
 pub(super) fn unzigzag(number: u64) -> u64 {
     number >> 1 ^ (number & 1).wrapping_neg()
 }

@@ -339,6 +339,9 @@ impl Rows {
             let waiter = match slot {
                 Slot::Waiting(waiter) => waiter,
                 Slot::Committed(first) => {
+                    if let Some(soon) = timeline.soon_to_settle() {
+                        self.intents.prefetch(soon);
+                    }
                     let (before, mut version) = (head.clone(), None::<Version>);
                     let (mut next, mut sole_addition) = (Some(first), None);
                     while let Some(handle) = next {

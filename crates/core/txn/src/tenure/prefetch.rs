@@ -92,18 +92,23 @@ fn first_ops(transaction: &Transaction) -> &[Op] {
 struct Lookups<'a> {
     tenure: &'a Tenure,
     rows: Group<RowLookup<'a>>,
+    /// The rank of the row that was added last. Most inputs of a hot row's tenure are for that row.
+    last_row: Option<u128>,
     intents: Group<SlabLookup<'a, (Attempt, Key), IntentState>>,
     ids: Group<IdLookups<'a>>,
 }
 
 impl<'a> Lookups<'a> {
     fn new(tenure: &'a Tenure) -> Self {
-        Self { tenure, rows: Group::new(), intents: Group::new(), ids: Group::new() }
+        let (rows, last_row, intents, ids) = Default::default();
+        Self { tenure, rows, last_row, intents, ids }
     }
 
     /// Adds a row, and the intent that `attempt` may have on it.
     fn add_row(&mut self, key: &Key, attempt: Option<Attempt>) {
-        self.rows.push(self.tenure.rows.begin_row_lookup(key));
+        if self.last_row.replace(key.rank()) != Some(key.rank()) {
+            self.rows.push(self.tenure.rows.begin_row_lookup(key));
+        }
         if let Some(attempt) = attempt {
             self.intents.push(self.tenure.rows.begin_intent_lookup(key, attempt));
         }

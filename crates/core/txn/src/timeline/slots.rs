@@ -33,6 +33,17 @@ impl<K: Ord + Copy, V> Slots<K, V> {
         self.ring.front()
     }
 
+    #[inline]
+    pub fn second_key(&self) -> Option<&K> {
+        self.ring.get(1).map(|(key, _)| key).or_else(|| self.overflow.keys().next())
+    }
+
+    /// The value at this place from the front, unless it has overflowed.
+    #[inline]
+    pub fn near_front(&self, place: usize) -> Option<&V> {
+        self.ring.get(place).map(|(_, value)| value)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
         self.ring.iter().map(|(key, value)| (key, value)).chain(&self.overflow)
     }
@@ -81,24 +92,12 @@ impl<K: Ord + Copy, V> Slots<K, V> {
         removed.is_some()
     }
 
-    /// Gives the entry with this `key` and `value` a `higher` key, if that is cheap because the entry keeps
-    /// its place. Returns whether it did.
     #[inline]
-    pub fn rekey(&mut self, key: K, value: &V, higher: K) -> bool
-    where
-        V: PartialEq,
-    {
-        let Some(place) = self.search(key).ok().filter(|place| self.ring[*place].1 == *value)
-        else {
-            return false;
-        };
-        let next =
-            self.ring.get(place + 1).map(|(next, _)| next).or_else(|| self.overflow.keys().next());
-        let fits = next.is_none_or(|next| higher < *next);
-        if fits {
-            self.ring[place].0 = higher;
+    pub fn get_mut(&mut self, key: K) -> Option<&mut V> {
+        if self.is_in_overflow(key) {
+            return self.overflow.get_mut(&key);
         }
-        fits
+        self.search(key).ok().map(|place| &mut self.ring[place].1)
     }
 
     /// Takes out, in order, the values within `keys` that `chosen` accepts.
@@ -157,18 +156,14 @@ mod tests {
                     0 => assert_eq!(slots.extract_if(key..=key + 9, is_even), extract(key..=key + 9)),
                     1 | 2 => assert_eq!(slots.remove_if(key, is_even), !extract(key..=key).is_empty()),
                     3 => assert_eq!(slots.pop_first(), model.pop_first()),
-                    8 => {
-                        let (higher, value) = (key + 1 + value % 3, model.get(&key).copied().unwrap_or(0));
-                        if slots.rekey(key, &value, higher) {
-                            assert_eq!((model.remove(&key), model.insert(higher, value)), (Some(value), None));
-                        }
-                    }
+                    8 => assert_eq!(slots.get_mut(key), model.get_mut(&key)),
                     _ => {
                         assert_eq!(slots.try_insert(key, value), !model.contains_key(&key));
                         model.entry(key).or_insert(value);
                     }
                 }
                 assert_eq!(slots.first().map(|(key, value)| (key, value)), model.first_key_value());
+                assert_eq!(slots.second_key(), model.keys().nth(1));
             }
             assert!(std::iter::from_fn(|| slots.pop_first()).eq(model));
         }

@@ -2,7 +2,7 @@ use std::mem;
 
 use proptest::{collection::vec, prelude::*, sample::select};
 use tally_storage::Change;
-use tally_types::{Head, Key, Record, Refusal, Row, Value, Version, wire};
+use tally_types::{Action, Head, Key, Record, Refusal, Row, Timestamp, Value, Version, wire};
 
 use super::*;
 use crate::{

@@ -9,9 +9,8 @@ use tally_types::{
 
 use super::{
     ADDS, COUNT_SHIFT, CUT_PLACES, Context, DELAYED, IN_MEMO, Intent, LockChange, MARK,
-    MAX_SHORT_ROW_BYTES, NEAR, NEW_SOURCE, OWN_ROW, PREFIX_LIMIT, REMOVAL, ROW_FORMS,
-    SAME_TRANSACTION, SLOT, SOURCE_SHIFT, STAGING_RECORD, StagingRecord, UNCUT, format9, owner,
-    unzigzag,
+    MAX_SHORT_ROW_BYTES, NEAR, NEW_SOURCE, OWN_ROW, OWNER_SHIFT, PREFIX_LIMIT, REMOVAL, ROW_FORMS,
+    SAME_TRANSACTION, SLOT, SOURCE_SHIFT, STAGING_RECORD, StagingRecord, UNCUT, format9, unzigzag,
 };
 
 /// Gives `take` each change of a segment, and how many bytes it takes.
@@ -29,10 +28,31 @@ pub fn decode(segment: &[u8], mut take: impl FnMut(LockChange, usize)) -> Result
 }
 
 /// A change, without the transaction that an addition belongs to. The [`Decoder`] has that.
+#[derive(Clone, Copy)]
 pub enum ParsedChange<'a> {
-    Intent { row: ParsedRow, prepared: Timestamp, action: Action },
+    /// An intent that only adds to a row with a short key.
+    Addition(Addition),
+    /// Any other intent. The decoder has that too.
+    Intent,
     StagingRecord(Memo<'a>),
-    Removal { age: u64 },
+    Removal {
+        age: u64,
+    },
+}
+
+#[derive(Clone, Copy)]
+pub struct Addition {
+    row: [u8; MAX_SHORT_ROW_BYTES],
+    row_length: u8,
+    pub prepared: Timestamp,
+    pub delta: i64,
+}
+
+impl Addition {
+    #[inline]
+    pub fn row(&self) -> &[u8] {
+        &self.row[..self.row_length.into()]
+    }
 }
 
 /// A memo, from which its id's owner may have been cut out.
@@ -50,50 +70,16 @@ impl Memo<'_> {
     }
 }
 
-/// The key of a row that fits in its rank.
-#[derive(Clone, Copy)]
-pub struct ShortRow([u8; MAX_SHORT_ROW_BYTES], u8);
-
-impl ShortRow {
-    #[inline]
-    fn new(rank: u128, length: usize) -> Option<Self> {
-        (length <= MAX_SHORT_ROW_BYTES).then(|| Self(rank.to_be_bytes(), length as u8))
-    }
-
-    #[inline]
-    pub fn bytes(&self) -> &[u8] {
-        &self.0[..self.1.into()]
-    }
-}
-
-pub enum ParsedRow {
-    Short(ShortRow),
-    Spelled(Key),
-}
-
-impl ParsedRow {
-    #[inline]
-    pub fn short(self) -> Option<ShortRow> {
-        match self {
-            Self::Short(row) => Some(row),
-            Self::Spelled(key) => ShortRow::new(key.rank(), key.len()),
-        }
-    }
-
-    fn spell(self) -> Key {
-        match self {
-            Self::Short(row) => Key::new(row.bytes()),
-            Self::Spelled(key) => key,
-        }
-    }
-}
-
 /// Each method gives `None` if the segment is malformed.
 #[derive(Default)]
 pub struct Decoder<'a> {
     rest: &'a [u8],
     context: Context,
     ids: IdCodec,
+    /// The last row that was spelled, which is the last row of all if that is long.
+    spelled_row: Key,
+    /// The row, the prepare timestamp and the action of the last [`ParsedChange::Intent`].
+    intent: Option<(Key, Timestamp, Action)>,
 }
 
 impl<'a> Decoder<'a> {
@@ -122,7 +108,7 @@ impl<'a> Decoder<'a> {
     }
 
     /// The next change. A staging record's rows go to `rows`, or are passed over.
-    #[inline]
+    #[inline(always)]
     pub fn change(&mut self, rows: Option<&mut Vec<Key>>) -> Option<ParsedChange<'a>> {
         let (&flags, rest) = self.rest.split_first()?;
         if flags & REMOVAL != 0 {
@@ -136,43 +122,63 @@ impl<'a> Decoder<'a> {
         if flags & STAGING_RECORD != 0 {
             return self.staging_record(flags, rows).map(ParsedChange::StagingRecord);
         }
-        let (row, owner) = match flags & OWN_ROW {
+        let row = match flags & OWN_ROW {
             0 => self.number().and_then(|number| self.row(number, &[]))?,
             _ => self.last_row_with(self.context.owner)?,
         };
-        self.context.near = owner;
+        self.context.near = (row >> OWNER_SHIFT) as u64;
         let delay = if flags & DELAYED != 0 { self.number()? } else { 0 };
         let prepared = Timestamp(attempt.began.0.wrapping_add(delay));
+        if flags & ADDS == 0 || self.context.row_length > MAX_SHORT_ROW_BYTES {
+            return self.other_intent(flags, row, prepared).map(|()| ParsedChange::Intent);
+        }
+        let (row, row_length) = (row.to_be_bytes(), self.context.row_length as u8);
+        Some(ParsedChange::Addition(Addition { row, row_length, prepared, delta: self.delta()? }))
+    }
+
+    #[cold]
+    fn other_intent(&mut self, flags: u8, row: u128, prepared: Timestamp) -> Option<()> {
         let action = match flags & ADDS {
             0 => wire::take(&mut self.rest).ok()?,
-            _ => Action::Add(unzigzag(self.number()?).cast_signed()),
+            _ => Action::Add(self.delta()?),
         };
-        Some(ParsedChange::Intent { row, prepared, action })
+        self.intent = Some((self.spell_row(row), prepared, action));
+        Some(())
     }
 
     fn spelled_change(&mut self) -> Option<LockChange> {
         let mut rows = Vec::new();
-        Some(match self.change(Some(&mut rows))? {
-            ParsedChange::Removal { age } => LockChange::Remove { age },
-            ParsedChange::Intent { row, prepared, action } => {
-                let intent =
-                    Intent { id: self.ids.spell_last(self.context.owner), prepared, action };
-                LockChange::AddIntent(self.attempt(), row.spell(), intent)
-            }
+        let (row, prepared, action) = match self.change(Some(&mut rows))? {
+            ParsedChange::Removal { age } => return Some(LockChange::Remove { age }),
             ParsedChange::StagingRecord(memo) => {
                 let (attempt, memo) = (self.attempt(), memo.spell(self.context.owner));
                 let id = self.ids.spell_last(self.context.owner);
-                LockChange::Stage(id, StagingRecord { attempt, memo, rows })
+                return Some(LockChange::Stage(id, StagingRecord { attempt, memo, rows }));
             }
-        })
+            ParsedChange::Addition(it) => (Key::new(it.row()), it.prepared, Action::Add(it.delta)),
+            ParsedChange::Intent => self.intent.take()?,
+        };
+        let intent = Intent { id: self.ids.spell_last(self.context.owner), prepared, action };
+        Some(LockChange::AddIntent(self.attempt(), row, intent))
     }
 
-    #[inline]
+    #[inline(always)]
     fn number(&mut self) -> Option<u64> {
-        varint::take(&mut self.rest)
+        match self.rest.split_first()? {
+            (&small @ ..0x80, rest) => {
+                self.rest = rest;
+                Some(small.into())
+            }
+            _ => varint::take(&mut self.rest),
+        }
     }
 
-    #[inline]
+    #[inline(always)]
+    fn delta(&mut self) -> Option<i64> {
+        varint::take_signed(&mut self.rest)
+    }
+
+    #[inline(always)]
     fn transaction(&mut self, source: u8) -> Option<Attempt> {
         if source == SAME_TRANSACTION {
             return self.context.attempt;
@@ -197,7 +203,7 @@ impl<'a> Decoder<'a> {
         Some(attempt)
     }
 
-    #[inline]
+    #[inline(always)]
     fn staging_record(&mut self, flags: u8, mut rows: Option<&mut Vec<Key>>) -> Option<Memo<'a>> {
         let memo = self.memo()?;
         let mut count = match flags >> COUNT_SHIFT {
@@ -207,42 +213,52 @@ impl<'a> Decoder<'a> {
         if flags & OWN_ROW != 0 {
             count = count.checked_sub(1)?;
             if let Some(rows) = &mut rows {
-                rows.push(self.last_row_with(self.context.owner)?.0.spell());
+                rows.push(self.spell_row(self.last_row_with(self.context.owner)?));
             }
         }
         let spelled = rows.is_some().then(|| memo.spell(self.context.owner));
         for _ in 0..count {
             let number = self.number()?;
             match rows.as_mut().zip(spelled.as_ref()) {
-                Some((rows, memo)) => rows.push(self.row(number, memo)?.0.spell()),
+                Some((rows, memo)) => {
+                    let row = self.row(number, memo)?;
+                    rows.push(self.spell_row(row));
+                }
                 // The short forms change nothing that a later row depends on.
                 None if matches!(number % ROW_FORMS, NEAR | IN_MEMO) => {}
-                None => drop(self.row(number, &[])?),
+                None => _ = self.read_spelled_row(number / ROW_FORMS)?,
             }
         }
         Some(memo)
     }
 
-    /// The row that begins with this number, and its owner.
-    #[inline]
-    fn row(&mut self, number: u64, memo: &[u8]) -> Option<(ParsedRow, u64)> {
+    /// The rank of the row that begins with this number. The context has its length.
+    #[inline(always)]
+    fn row(&mut self, number: u64, memo: &[u8]) -> Option<u128> {
         match (number % ROW_FORMS, number / ROW_FORMS) {
             (NEAR, change) => self.last_row_with(self.context.near.wrapping_add(unzigzag(change))),
             (IN_MEMO, place) => self.last_row_with(varint::take(&mut memo.get(place as usize..)?)?),
-            (_, lengths) => {
-                let row =
-                    spelled_key(self.context.row_rank, lengths as usize, &mut self.rest).ok()?;
-                self.context.note_row(&row);
-                let owner = owner(&row);
-                Some((ParsedRow::Spelled(row), owner))
-            }
+            (_, lengths) => self.read_spelled_row(lengths),
         }
     }
 
-    #[inline]
-    fn last_row_with(&self, owner: u64) -> Option<(ParsedRow, u64)> {
-        let row = ShortRow::new(self.context.rank_with(owner), self.context.row_length)?;
-        Some((ParsedRow::Short(row), owner))
+    #[cold]
+    fn read_spelled_row(&mut self, lengths: u64) -> Option<u128> {
+        let row = spelled_key(self.context.row_rank, lengths as usize, &mut self.rest).ok()?;
+        self.context.note_row(&row);
+        self.spelled_row = row;
+        Some(self.context.row_rank)
+    }
+
+    #[inline(always)]
+    fn last_row_with(&self, owner: u64) -> Option<u128> {
+        (self.context.row_length <= MAX_SHORT_ROW_BYTES).then(|| self.context.rank_with(owner))
+    }
+
+    /// The key of the row that was just read, given its rank.
+    fn spell_row(&self, rank: u128) -> Key {
+        let bytes = rank.to_be_bytes();
+        bytes.get(..self.context.row_length).map_or_else(|| self.spelled_row.clone(), Key::new)
     }
 
     #[inline]
