@@ -145,3 +145,19 @@ fn a_lock_does_not_keep_the_rest_of_its_log_entry_in_memory() {
     assert!(entry.len() > 10_000 && range.locks.count() == 1);
     assert!(entry.is_unique(), "the locks share the entry's memory");
 }
+
+#[test]
+fn credits_behind_a_stall_use_the_nodes_memory_and_still_leave_room_for_other_rows() {
+    let mut range = Range::inheriting(Locks::default());
+    let credit = |row: u8| op(&[1, row], Action::Add(1));
+    range.tenure.set_spare_intents(250_000);
+    assert_eq!((0..).take_while(|_| range.prepare(credit(1))).count(), 250_000);
+    for _ in 0..2 {
+        range.tenure.set_spare_intents(0);
+        assert!(!range.prepare(credit(1)) && range.prepare(credit(2)));
+    }
+    // By now it is no stall.
+    range.sweep_after(Duration::from_secs(2));
+    range.tenure.set_spare_intents(250_000);
+    assert!(!range.prepare(credit(1)) && range.prepare(credit(3)));
+}
