@@ -19,7 +19,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [business-dates.md](business-dates.md): a counter for each account and day, which only dated transfers pay for
 - [many-holds.md](many-holds.md): a summary in the row, and a log of reservations in its history
 - [merchants-reads.md](merchants-reads.md): revocable votes, so that reads pass the credits of a stalled node
-- [frozen-payers.md](frozen-payers.md): settling past such credits, and a pile that follows the node's memory
+- [frozen-payers.md](frozen-payers.md): settling past such credits, a pile that follows the node's memory, and how many one account takes
 - [lists-of-prepares.md](lists-of-prepares.md): why prepares stay single calls, and what a tenure's time goes to
 - [account-names.md](account-names.md): a unique index, ids picked at random, and a cache that nothing invalidates
 - [tags.md](tags.md): a row's history as a posting list, and which queries SQL may answer from an index

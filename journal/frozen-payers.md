@@ -44,3 +44,23 @@ In the simulator two payers each credit the merchant 1,000 times a second, and o
 If the merchant is read, its range has under 50 locks after 280 ms, and otherwise over 250.
 
 The commit model already counts a confirmation as telling the client, and has no running totals. So it was not changed, and says nothing of a successor that skips a settled intent. A scenario and the seeds do.
+
+On real processes, `benchmarks/frozen_payer.py --rate 30000 --freezes 6` froze six of 25 nodes in turn, two of them replicas of the merchant, while eight clients read it. All 690,000 credits committed, no node refused any, and every answer was verified.
+**That run does not tell the builds apart.** The old limit needs about 180,000 credits in one failover, which the shared machine could not offer, and b775d714 refused none at 10,000 a second either.
+
+## How many credits one account takes
+
+Five nodes of 1ea4ec2e on a quiet machine of 32 cores, with `--workload hot-payee --no-reads`, one run each:
+
+| Offered/s | Committed/s | Commit p50, p99, ms |
+|---|---|---|
+| 300,000 | All | 26, 86 |
+| 450,000 | 312,000; the rest were `crowded_account` | |
+
+That covers the 180,000 of a standard mix at 600,000 transfers a second, and **misses the 450,000 of one at 1.5 million.** It was not run with reads of the account, which add a confirmation to each credit from another cell.
+The busiest tenure's thread was 63% busy, and no node's thread over 40%. My reading, which was not isolated, is that the merchant's tenure is the limit: it runs one batch at a time, and idles while the node takes it back and lends it again. The bulkheads then refuse by delay.
+
+Three small changes followed. An intent now commits in place in the timeline's B-tree too, settling prefetches the next intents, and a run of inputs for one row looks it up once. On a starved machine the harness put the merchant's share of all tenures' time at 0.108 before and 0.104 after, which is within its noise.
+Testing a tenure's span by two cached ranks saved 400 of its 21,000 instructions for a transfer, and no time that could be seen. The rest of the profile is flat, and mostly misses of the cache.
+
+**Not built:** letting a lent tenure take further inputs without coming home, and combining one node's credits to a row into one intent with many timestamps. The first should come first, since it changes no protocol.

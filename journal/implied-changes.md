@@ -37,7 +37,20 @@ whose lock was inherited or is more than 64 segments old. That last rule bounds 
 
 A total is stored as a difference from the last one, and the benchmark's accounts all begin with the same balance. That flatters it by the two bytes in the last row.
 
+Smaller entries gain less, since a segment's first id, timestamp and row are written in full: 67.8 bytes at 200,000 a second, and 132.6 at 100,000 a second in 640 ranges.
+
+On real nodes it was timed by itself against e2c73d36, on a quiet machine: five nodes at 200,000 a second for 18 s, alternating, with the old log, no LTO and every answer checked. There were three runs before and two after.
+
+| For a transfer | Before | After |
+|---|---|---|
+| Bytes that a replica wrote | 669, 667, 688 | 435, 437 |
+| Server CPU, µs | 76.5, 74.7, 75.1 | 68.9, 72.3 |
+| Of that, the tenures' threads | 8.9 | 7.6 |
+| The engines' writers | 5.3 | 6.8 |
+
 ## What it costs elsewhere
 
 The engine's writer decodes 3.1 locks and as many removals for a transfer, where it decoded 3.1 entries of a page. It also reads the few segments before each batch a second time.
+I had guessed at under 1 µs for five replicas, and it was 1.5. The first decoder returned each intent with a whole key and action. Keeping those out of the plain path took it from 2,918 instructions
+for a transfer to 2,235 under callgrind, and from about 880 ns to 660 with both builds on one busy core. Prefetching the next segments was added too, and the harness could not tell its gain.
 A range's size and the engine's backlog now count an estimate of the implied bytes, which the redo carries.

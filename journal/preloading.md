@@ -18,6 +18,19 @@ On forty machines, look-ups of cold rows took 38 to 44 µs a transfer. A lease t
 A page has 1,024 to 8,192 rows, a tenure asks for one in each 100 ms, and a node has at most 65,536 rows on their way. It stops at three quarters of its room for rows. Pages are read on the engine's threads for scans, which have a low priority.
 The constants were reasoned, and not tuned.
 
+## Measured
+
+Five nodes with a million accounts were restarted, and then given the standard mix at 30,000 a second for 12 s. One build ran with preloading off and on, alternately, on a starved machine, and every answer was verified.
+
+| µs for a transfer | Off | On |
+|---|---|---|
+| The threads for look-ups | 10.7, 9.2, 12.6 | 6.3, 5.8, 5.8 |
+| The threads for scans, which also serve the generator's checks | 3.7, 5.4, 6.1 | 5.5, 6.1, 7.7 |
+
+The node's thread varied too much to tell. One run with it off failed 33,018 transfers, and none of the others failed any.
+
+**It loses at first where few rows are used.** With 20 million accounts and uniform transfers at 50,000 a second, the first 10 s took 7.2 µs in look-ups and 8.9 in scans, on a quiet machine. Most of those rows were not used within the run.
+
 ## Why a page is never stale
 
 It is asked for inside the tenure, which opens only once the engine has the whole log. From then on only this tenure writes the rows, and a row that it has written stays in memory until the engine has it.
