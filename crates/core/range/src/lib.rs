@@ -156,7 +156,7 @@ pub use node_ceiling::NodeCeiling;
 pub use quorum::Disk;
 pub use read_lists::{RowAnswers, StrongRead};
 pub use replay::{Proof, Replayed, read_up_to_damage, replay};
-pub use replica::Replica;
+pub use replica::{Hindrance, Replica, Work};
 pub use state::{Child, Command, MergeData, RangeState};
 pub use store_table::{Admission, Sender, StoreId};
 pub use writes::Writes;

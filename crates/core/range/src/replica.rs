@@ -6,6 +6,7 @@ mod damage;
 mod divergence;
 mod follower_reads;
 mod heartbeats;
+mod may_serve;
 mod memory;
 mod merge;
 mod serve;
@@ -21,6 +22,7 @@ use tally_types::{
 };
 
 pub(crate) use self::divergence::Comparison;
+pub use self::may_serve::{Hindrance, Work};
 use self::{serve::Queued, strong_reads::Allegiance};
 use crate::{
     Child, Disk, Event, Farewell, Fetch, Host, RaftMessage, RangeState, RunningTenure, Sender,

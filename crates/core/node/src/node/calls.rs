@@ -8,7 +8,7 @@
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use tally_directory::Task;
-use tally_range::{RangeEffect, Replica, TenureId, timing};
+use tally_range::{RangeEffect, Replica, TenureId, Work, timing};
 use tally_storage::Query;
 use tally_txn::{Caller, Effect, Origin, Referral, RequestTag, Reveals};
 use tally_types::{
@@ -212,9 +212,12 @@ impl Node {
     /// timestamp as a read would, and no client can push timestamps into the future.
     fn serve_data(&mut self, range: RangeId, call: DataCall) {
         let DataCall { caller, ref request, is_salvage, arrived } = call;
-        let replica = self.replica(range).expect("the layout lists it");
-        if replica.descriptor().is_unverified() && range != RangeId::DIRECTORY && !is_salvage {
-            return self.reject(caller, Rejection::Unavailable);
+        let replica = self.replicas.replica(range).expect("the layout lists it");
+        if !is_salvage && let Err(why) = replica.may_serve(Work::Client, &mut self.host) {
+            self.with(range, |replica, host| {
+                replica.turn_away(caller, call.request.into(), why, host)
+            });
+            return;
         }
         let moment = request.moment();
         if moment.is_some() || request.when() != When::Now {

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use tally_storage::Answer;
 use tally_txn::{Caller, LeaseGuard, Referral, RequestTag, Tenure, TenureInput};
 use tally_types::{
-    DataRequest, Failure, Interval, Key, Overload, Position, ProtocolRequest, RangeId,
-    RangeRequest, Rejection, Request, Reshape, Response, Restore, Uptime, testhooks::reached,
+    DataRequest, Failure, Interval, Key, Overload, Position, ProtocolRequest, RangeRequest,
+    Rejection, Request, Reshape, Response, Restore, Uptime, testhooks::reached,
 };
 
-use super::Replica;
+use super::{Hindrance, Replica, Work};
 use crate::{
     Batch, Command, Host, LaneChange, RangeState, TenureId,
     leader::{AdminGoal, AdminRequest, Leader},
@@ -32,22 +32,24 @@ pub(super) struct Queued {
 impl Replica {
     /// Takes a client's read or write that needs the lease.
     pub fn serve_data(&mut self, caller: Caller, request: DataRequest, host: &mut Host) {
-        let (checks_restore, is_confined) = (self.checks_restore(&request), self.is_confined());
-        let Some((leader, state)) = self.leaseholder(host) else {
-            return self.serve_later(caller, Request::Data(request), host);
+        let work = match request.is_write() {
+            true => Work::Write,
+            false if self.checks_restore(&request) => Work::Finishing,
+            false => Work::Read,
         };
-        leader.traffic.note(&request, &state.descriptor.span, &mut host.rng);
-        let is_write = request.is_write();
-        if is_write && is_confined {
-            return self.refuse_as_confined(caller, host);
+        let verdict = self.may_serve(work, host);
+        // Placement must see the load that is refused too.
+        if let Some(leader) = self.leader.as_mut().filter(|_| verdict != Err(Hindrance::NoLease)) {
+            leader.traffic.note(&request, &self.state.descriptor.span, &mut host.rng);
         }
-        if !checks_restore && let Some(rejection) = refuse_new_work(leader, state, is_write, host) {
-            return self.reply(caller, Err(rejection), host);
+        if let Err(why) = verdict {
+            return self.turn_away(caller, request.into(), why, host);
         }
         let is_read = matches!(request, DataRequest::Read { .. } | DataRequest::History { .. });
         if is_read && request.moment().is_none() {
             return self.hold_strong_read(caller, request.into(), host);
         }
+        let leader = self.leader.as_mut().expect("it holds the lease");
         leader.enqueue(TenureInput::Data(caller, request), host);
     }
 
@@ -66,22 +68,21 @@ impl Replica {
         mut request: ProtocolRequest,
         host: &mut Host,
     ) {
-        let is_confined = self.is_confined();
-        let Some((leader, state)) = self.leaseholder(host) else {
-            return self.serve_later(caller, Request::Protocol(request), host);
-        };
-        if let ProtocolRequest::Prepare { ranked, .. } = &mut request {
-            if is_confined {
-                return self.refuse_as_confined(caller, host);
-            }
+        let is_new = matches!(request, ProtocolRequest::Prepare { .. });
+        let verdict = self.may_serve(if is_new { Work::Write } else { Work::Finishing }, host);
+        if let ProtocolRequest::Prepare { ranked, .. } = &mut request
+            && let Some(leader) =
+                self.leader.as_mut().filter(|_| verdict != Err(Hindrance::NoLease))
+        {
             leader.traffic.note_write(&ranked.op.key, &mut host.rng);
-            if let Some(rejection) = refuse_new_work(leader, state, true, host) {
-                return self.reply(caller, Err(rejection), host);
-            }
-            if !caller.is_one_of(&state.descriptor.voters) {
+            if !caller.is_one_of(&self.state.descriptor.voters) {
                 Arc::make_mut(ranked).is_distant = true;
             }
         }
+        if let Err(why) = verdict {
+            return self.turn_away(caller, request.into(), why, host);
+        }
+        let leader = self.leader.as_mut().expect("it holds the lease");
         leader.enqueue(TenureInput::Protocol(caller, request), host);
     }
 
@@ -109,7 +110,8 @@ impl Replica {
                 return self.admin_request(caller, position, AdminGoal::Resumed(at), host);
             }
             RangeRequest::Restore(_) if is_confined => {
-                return self.refuse_as_confined(caller, host);
+                reached("write refused in one region");
+                Err(Rejection::Unavailable)
             }
             RangeRequest::Restore(step) => match &*step {
                 Restore::Advance(position, next) => {
@@ -135,17 +137,6 @@ impl Replica {
             },
         };
         self.reply(caller, result, host);
-    }
-
-    /// Whether one region would commit a write alone. The directory must write if it is to move any vote, and
-    /// a recovery keeps nothing of it anyway.
-    fn is_confined(&self) -> bool {
-        self.group.is_confined() && self.state.descriptor.id != RangeId::DIRECTORY
-    }
-
-    fn refuse_as_confined(&self, caller: Caller, host: &mut Host) {
-        reached("write refused in one region");
-        self.reply(caller, Err(Rejection::Unavailable), host);
     }
 
     /// Takes a node's request to change the range.
@@ -358,24 +349,4 @@ impl Replica {
         self.take_tenure_back(host);
         self.leader.as_mut()?.act(host)
     }
-}
-
-/// Why a leaseholder will take no new reads or writes, if it will not.
-fn refuse_new_work(
-    leader: &Leader,
-    state: &RangeState,
-    is_write: bool,
-    host: &Host,
-) -> Option<Rejection> {
-    if state.contents.is_shut() {
-        return Some(Rejection::Unavailable);
-    }
-    if is_write && host.stamp_refusal.is_some() && state.descriptor.id != RangeId::DIRECTORY {
-        reached("no timestamps to give out");
-        return host.stamp_refusal.clone();
-    }
-    // Only current locks count. What followers keep of the others goes only as more is logged.
-    let has_too_many_locks = is_write
-        && leader.tenure().is_some_and(|(_, it)| it.lock_bytes() > host.incarnation.lock_bytes);
-    (leader.congested || has_too_many_locks).then_some(Rejection::Overloaded(Overload::RangeLog))
 }

@@ -6,7 +6,7 @@ use std::mem;
 use tally_txn::{Caller, TenureInput};
 use tally_types::{NodeId, Overload, Rejection, Request, Response, testhooks::reached};
 
-use super::{Replica, serve::MAX_QUEUED};
+use super::{Replica, Work, serve::MAX_QUEUED};
 use crate::{
     Host, StrongRead,
     leader::HeldReads,
@@ -37,10 +37,10 @@ impl Replica {
     /// As [`Self::serve_data`] for each of `reads`, which must all be of this range. Takes them and
     /// returns true, unless they might have to be refused or sent elsewhere. It leaves no events.
     pub fn try_strong_reads(&mut self, reads: &mut Vec<StrongRead>, host: &mut Host) -> bool {
-        let Some(leader) = &mut self.leader else { return false };
-        let is_open = !self.state.contents.is_shut() && !self.state.descriptor.is_unverified();
-        let has_room = !leader.congested && leader.read_index.held() + reads.len() <= MAX_QUEUED;
-        if !is_open || !has_room || leader.leased_clock(host).is_none() {
+        let may_serve =
+            [Work::Client, Work::Read].iter().all(|it| self.may_serve(*it, host).is_ok());
+        let Some(leader) = self.leader.as_mut().filter(|_| may_serve) else { return false };
+        if leader.read_index.held() + reads.len() > MAX_QUEUED {
             return false;
         }
         leader.traffic.note_reads(reads, &mut host.rng);
