@@ -15,7 +15,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use prometheus::{HistogramOpts, HistogramVec, IntCounterVec, Opts};
+use prometheus::{HistogramOpts, HistogramVec, IntCounterVec, Opts, local::LocalHistogram};
 use tally_client::Error;
 use tally_node::Status;
 use tally_security::Identity;
@@ -38,6 +38,27 @@ pub struct Metrics {
     certificate: Option<Identity>,
     /// The timestamp of the newest complete backup, or zero.
     pub newest_backup: Arc<AtomicU64>,
+}
+
+/// Latencies that join the [`Metrics`] when this is dropped. Other threads write those too, so each
+/// write to them is slow.
+pub struct BatchCounts<'a> {
+    metrics: &'a Metrics,
+    latencies: Vec<(&'static str, LocalHistogram)>,
+}
+
+impl BatchCounts<'_> {
+    /// As [`Metrics::count`].
+    pub fn count(&mut self, operation: &'static str, took: Duration, problem: Option<&Problem>) {
+        let place =
+            self.latencies.iter().position(|(it, _)| *it == operation).unwrap_or_else(|| {
+                let latency = self.metrics.latency.with_label_values(&[operation]).local();
+                self.latencies.push((operation, latency));
+                self.latencies.len() - 1
+            });
+        self.latencies[place].1.observe(took.as_secs_f64());
+        problem.iter().for_each(|problem| self.metrics.blame(operation, &problem.code, 1));
+    }
 }
 
 /// The node at one moment.
@@ -150,9 +171,12 @@ impl Metrics {
     /// Counts a request that has ended.
     pub fn count(&self, operation: &'static str, took: Duration, problem: Option<&Problem>) {
         self.latency.with_label_values(&[operation]).observe(took.as_secs_f64());
-        if let Some(problem) = problem {
-            self.blame(operation, &problem.code, 1);
-        }
+        problem.iter().for_each(|problem| self.blame(operation, &problem.code, 1));
+    }
+
+    /// For counting many requests at once.
+    pub fn batch(&self) -> BatchCounts<'_> {
+        BatchCounts { metrics: self, latencies: Vec::new() }
     }
 
     pub fn render(&self, reading: Reading) -> String {

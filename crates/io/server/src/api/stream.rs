@@ -249,7 +249,7 @@ impl Window {
             left_over => left_over,
         };
         let mut message = Vec::new();
-        let (now, mut answered) = (Instant::now(), 0);
+        let (now, mut answered, mut counts) = (Instant::now(), 0, self.api.metrics.batch());
         while let Some(Finished { tag, weight, answer }) = next.take() {
             if let Answer::Encoded(encoded, _) = &answer
                 && !message.is_empty()
@@ -260,7 +260,7 @@ impl Window {
             }
             answered += weight;
             let mut conclude = |operation, start, result: Result<Reply>| {
-                self.api.metrics.count(operation, now - start, result.as_ref().err());
+                counts.count(operation, now - start, result.as_ref().err());
                 append(tag, result, &mut message);
             };
             match answer {
