@@ -13,9 +13,10 @@
 //! | Is so low that nothing would gather | At once |
 //! | Is light | As the next slot begins |
 //! | Is heavy | When a batch's worth has gathered, but at most twice in a slot |
+//! | Nearly fills the node's thread | As the next slot begins, and proposals come only in every third |
 //!
 //! The rule never looks at latency, so a slow disk or a far region cannot switch it off. And the
-//! nodes of a cell log the same entries, so they all choose alike. Turns do not wait for a slot if the
+//! nodes of a cell log the same entries, so they all choose alike, but for the last row. Turns do not wait for a slot if the
 //! clock is so precise that commit wait would not hide that, nor while frames take detours, which
 //! would each cost a slot more.
 //!
@@ -42,6 +43,12 @@ use tally_types::{Interval, Uptime};
 /// is there for the next. A longer slot saves CPU, but slows contended transfers: see journal/light-load.md.
 pub(crate) const TIME_SLOT: Duration = Duration::from_micros(1500);
 const PROPOSAL_INTERVAL: Duration = TIME_SLOT.saturating_mul(2);
+/// The node is *strained* from when its turns take the first share of the time between two reviews, until they take
+/// less than the second. Its frames then miss the next half of a slot anyway. See journal/cheap-entries.md.
+const STRAINED_SHARES: [f64; 2] = [0.85, 0.6];
+const STRAINED_PROPOSAL_INTERVAL: Duration = TIME_SLOT.saturating_mul(3);
+/// See [`Cadence::short_turn`].
+const SHORT_TURN: Duration = Duration::from_millis(1);
 /// A shorter commit wait, 2ε, would hide too little of the delay.
 const MIN_COMMIT_WAIT: Duration = Duration::from_millis(6);
 /// A turn does what falls due this soon after it, which would otherwise wait for the next.
@@ -69,6 +76,10 @@ pub(crate) struct Cadence {
     /// [`MIN_WAIT`] or zero.
     least_wait: Duration,
     has_detours: bool,
+    /// When the last review was, and how long turns have taken since.
+    reviewed: Uptime,
+    worked: Duration,
+    is_strained: bool,
     /// When the present turn began, and the clock's reading then.
     now: Uptime,
     clock: Option<Interval>,
@@ -86,6 +97,10 @@ impl Cadence {
         }
     }
 
+    pub fn note_turn(&mut self, took: Duration) {
+        self.worked += took;
+    }
+
     /// Measures the load. Call it at each heartbeat, with the count of all calls served so far.
     pub fn review(&mut self, calls: u64, has_detours: bool) {
         let new_calls = (calls - mem::replace(&mut self.calls, calls)) as f64;
@@ -97,7 +112,12 @@ impl Cadence {
         let is_busy = mem::take(&mut self.entries) >= enough;
         let bytes = u32::try_from(mem::take(&mut self.bytes)).unwrap_or(u32::MAX);
         let fill_time = HEARTBEAT_INTERVAL * BATCH_BYTES / bytes.max(1);
-        self.fill_time = is_busy.then_some(fill_time.max(MIN_FILL_TIME));
+
+        let passed = self.now - mem::replace(&mut self.reviewed, self.now);
+        let limit = passed.mul_f64(STRAINED_SHARES[usize::from(self.is_strained)]);
+        self.is_strained = mem::take(&mut self.worked) > limit;
+        let least = if self.is_strained { TIME_SLOT } else { MIN_FILL_TIME };
+        self.fill_time = is_busy.then_some(fill_time.max(least));
     }
 
     /// Whether the node proposes at the same moments as its peers.
@@ -110,6 +130,11 @@ impl Cadence {
         self.now + TOLERANCE.min(self.longest_wait())
     }
 
+    /// Until a turn has lasted this long, it has time to wait for the tenures that it has lent out.
+    pub fn short_turn(&self) -> Duration {
+        if self.is_strained { TIME_SLOT - TOLERANCE } else { SHORT_TURN }
+    }
+
     /// The earliest time for the next turn.
     pub fn next_turn(&self) -> Uptime {
         let filled = self.now + self.longest_wait();
@@ -118,7 +143,11 @@ impl Cadence {
 
     /// The earliest time for the proposals that follow this turn's.
     pub fn next_proposals(&self) -> Uptime {
-        let interval = if self.longest_wait().is_zero() { TIME_SLOT } else { PROPOSAL_INTERVAL };
+        let interval = match self.longest_wait() {
+            Duration::ZERO => TIME_SLOT,
+            _ if self.is_strained => STRAINED_PROPOSAL_INTERVAL,
+            _ => PROPOSAL_INTERVAL,
+        };
         self.next_multiple(interval).unwrap_or(self.now + TIME_SLOT)
     }
 
@@ -188,6 +217,19 @@ mod tests {
         assert_eq!(waits(&busy(HEAVY, 0, 0, 4000)), [us(1000), us(3000)]);
         assert_eq!(waits(&busy(10 * HEAVY, 0, 0, 4000))[0], us(750));
         assert_eq!(waits(&busy(HEAVY, 0, 2700, 4000)), [us(300); 2]);
+    }
+
+    #[test]
+    fn a_node_whose_thread_is_nearly_full_takes_one_turn_in_a_slot_until_it_has_room_again() {
+        let mut cadence = busy(10 * HEAVY, 0, 0, 4000);
+        let mut waits_after = |percent| {
+            (cadence.entries, cadence.bytes) = (BUSY_ENTRIES, 10 * HEAVY);
+            cadence.now = cadence.now + HEARTBEAT_INTERVAL;
+            cadence.note_turn(HEARTBEAT_INTERVAL * percent / 100);
+            cadence.review(0, false);
+            waits(&cadence)[0]
+        };
+        assert_eq!([80, 90, 65, 55].map(&mut waits_after), [750, 1500, 1500, 750].map(us));
     }
 
     #[test]

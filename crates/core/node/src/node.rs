@@ -19,7 +19,7 @@ mod route_lookup;
 mod status;
 mod strong_reads;
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{mem, sync::Arc};
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tally_directory::DirectoryLeader;
@@ -72,9 +72,6 @@ use crate::{
     store_guard::{self, FrameContext, StoreGuard},
     timers::Timers,
 };
-
-/// Until a turn has lasted this long, it has time to wait for the tenures that it has lent out.
-const SHORT_TURN: Duration = Duration::from_millis(1);
 
 /// One node. See the [crate] documentation.
 pub struct Node {
@@ -293,7 +290,7 @@ impl Node {
         }
         self.set_time(now);
         self.cadence.begin_turn(now.uptime, self.host.clock);
-        let spare_until = self.turn_began.take().unwrap_or(now.uptime) + SHORT_TURN;
+        let spare_until = self.turn_began.take().unwrap_or(now.uptime) + self.cadence.short_turn();
         self.finish_batches(Uptime::ZERO);
         let is_tick = self.run_timers();
         for peer in self.links.take_rerouted() {

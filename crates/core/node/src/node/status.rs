@@ -233,8 +233,9 @@ impl Node {
         Activity { at, clock_offset, outcomes, reads, redirects, commits: timings.commits, stages }
     }
 
-    /// Notes how long one of the driver's turns took, for the metrics.
+    /// Notes how long one of the driver's turns took.
     pub fn note_turn(&mut self, took: Duration) {
+        self.cadence.note_turn(took);
         self.stopwatch.timings.turns.add(took, 1);
     }
 
