@@ -14,9 +14,10 @@
 //! | Is light | As the next slot begins |
 //! | Is heavy | When a batch's worth has gathered, but at most twice in a slot |
 //! | Nearly fills the node's thread | As the next slot begins, and proposals come only in every third |
+//! | Is spread over hundreds of ranges | As the next slot begins, and proposals come in up to every sixth |
 //!
 //! The rule never looks at latency, so a slow disk or a far region cannot switch it off. And the
-//! nodes of a cell log the same entries, so they all choose alike, but for the last row. Turns do not wait for a slot if the
+//! nodes of a cell log the same entries, so they all choose alike, unless a thread is nearly full. Turns do not wait for a slot if the
 //! clock is so precise that commit wait would not hide that, nor while frames take detours, which
 //! would each cost a slot more.
 //!
@@ -42,11 +43,16 @@ use tally_types::{Interval, Uptime};
 /// A little longer than a frame takes between zones, so that a frame which leaves as one slot begins
 /// is there for the next. A longer slot saves CPU, but slows contended transfers: see journal/light-load.md.
 pub(crate) const TIME_SLOT: Duration = Duration::from_micros(1500);
-const PROPOSAL_INTERVAL: Duration = TIME_SLOT.saturating_mul(2);
+/// Busy nodes propose once in so many slots: as a rule, while strained, and at most.
+const PROPOSAL_SLOTS: u32 = 2;
+const STRAINED_PROPOSAL_SLOTS: u32 = 3;
+const MAX_PROPOSAL_SLOTS: u32 = 6;
+/// Proposals are spaced out if they would give the log more entries than this in a slot. Only hundreds of busy ranges
+/// do, each with a few transfers in an entry, and such entries cost more than their transfers.
+const MAX_ENTRIES_PER_SLOT: f64 = 64.0;
 /// The node is *strained* from when its turns take the first share of the time between two reviews, until they take
 /// less than the second. Its frames then miss the next half of a slot anyway. See journal/cheap-entries.md.
 const STRAINED_SHARES: [f64; 2] = [0.85, 0.6];
-const STRAINED_PROPOSAL_INTERVAL: Duration = TIME_SLOT.saturating_mul(3);
 /// See [`Cadence::short_turn`].
 const SHORT_TURN: Duration = Duration::from_millis(1);
 /// A shorter commit wait, 2ε, would hide too little of the delay.
@@ -80,6 +86,8 @@ pub(crate) struct Cadence {
     reviewed: Uptime,
     worked: Duration,
     is_strained: bool,
+    /// The slots from one moment for proposals to the next, if the node is busy.
+    proposal_slots: u32,
     /// When the present turn began, and the clock's reading then.
     now: Uptime,
     clock: Option<Interval>,
@@ -109,14 +117,20 @@ impl Cadence {
         self.has_detours = has_detours;
 
         let enough = if self.fill_time.is_some() { BUSY_ENTRIES / 2 } else { BUSY_ENTRIES };
-        let is_busy = mem::take(&mut self.entries) >= enough;
+        let entries = mem::take(&mut self.entries);
+        let is_busy = entries >= enough;
         let bytes = u32::try_from(mem::take(&mut self.bytes)).unwrap_or(u32::MAX);
         let fill_time = HEARTBEAT_INTERVAL * BATCH_BYTES / bytes.max(1);
 
         let passed = self.now - mem::replace(&mut self.reviewed, self.now);
         let limit = passed.mul_f64(STRAINED_SHARES[usize::from(self.is_strained)]);
         self.is_strained = mem::take(&mut self.worked) > limit;
-        let least = if self.is_strained { TIME_SLOT } else { MIN_FILL_TIME };
+        let slots = passed.max(HEARTBEAT_INTERVAL / 2).div_duration_f64(TIME_SLOT);
+        let proposed_at_once = entries as f64 / slots * f64::from(self.proposal_slots);
+        let fewest = if self.is_strained { STRAINED_PROPOSAL_SLOTS } else { PROPOSAL_SLOTS };
+        self.proposal_slots =
+            ((proposed_at_once / MAX_ENTRIES_PER_SLOT) as u32).clamp(fewest, MAX_PROPOSAL_SLOTS);
+        let least = if self.proposal_slots > PROPOSAL_SLOTS { TIME_SLOT } else { MIN_FILL_TIME };
         self.fill_time = is_busy.then_some(fill_time.max(least));
     }
 
@@ -143,11 +157,8 @@ impl Cadence {
 
     /// The earliest time for the proposals that follow this turn's.
     pub fn next_proposals(&self) -> Uptime {
-        let interval = match self.longest_wait() {
-            Duration::ZERO => TIME_SLOT,
-            _ if self.is_strained => STRAINED_PROPOSAL_INTERVAL,
-            _ => PROPOSAL_INTERVAL,
-        };
+        let slots = if self.longest_wait().is_zero() { 1 } else { self.proposal_slots };
+        let interval = TIME_SLOT * slots;
         self.next_multiple(interval).unwrap_or(self.now + TIME_SLOT)
     }
 
@@ -230,6 +241,20 @@ mod tests {
             waits(&cadence)[0]
         };
         assert_eq!([80, 90, 65, 55].map(&mut waits_after), [750, 1500, 1500, 750].map(us));
+    }
+
+    #[test]
+    fn proposals_are_spaced_out_only_while_hundreds_of_ranges_take_part_in_each() {
+        let mut cadence = busy(HEAVY, 0, 0, 4000);
+        let mut slots_with = |ranges: usize| {
+            let interval = TIME_SLOT * cadence.proposal_slots;
+            let moments = HEARTBEAT_INTERVAL.div_duration_f64(interval);
+            cadence.entries = (ranges as f64 * moments) as usize;
+            cadence.now = cadence.now + HEARTBEAT_INTERVAL;
+            cadence.review(0, false);
+            waits(&cadence)[1].div_duration_f64(TIME_SLOT).round()
+        };
+        assert_eq!([64, 180, 300, 5000, 64].map(&mut slots_with), [2.0, 2.0, 4.0, 6.0, 2.0]);
     }
 
     #[test]
