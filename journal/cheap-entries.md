@@ -39,7 +39,41 @@ Every replica was also ticked and advanced a hundred times a second, and four mo
 - **One block for each peer.** The node's thread writes and reads it, so the thread for frames only copies bytes. An entry that arrives is a slice of its block, and a block is at most about 128 KiB, or one append.
 - **Followers rest.** The table keeps the time at which each next needs a tick. A sync that only releases an acknowledgement no longer advances the replica.
 - **Prefetching.** Messages, syncs, heartbeats and ticks are taken 32 replicas at a time.
+- **Redo that nothing waits for** goes with the next entry, or after 20 ms. A read of a row that it changed then waits for that entry, where it would have found it under way.
+- **Held reads** are visited only once enough peers have answered their round. Each answer used to wake every range with a read, and each worked out its quorum.
+- **An early sync.** The log batch that peers wait for is cut as soon as their frames are in, and not at the end of the turn.
+- **Longer turns, only where they pay.** A node whose thread is over 85% busy takes one turn in a slot, and proposes in every third. With hundreds of busy ranges it proposes in up to every sixth.
+
+## What each gained
+
+Five nodes and the generator had a quiet machine of 32 cores, with builds without LTO, and the standard mix on 5 million accounts. Every run was verified. Times are µs for a transfer.
+
+| Change | Load | Before | After |
+|---|---|---|---|
+| The first five above, together | 200,000 a second, three runs each, alternately | The node's thread 20.4, 19.6, 19.6 | 19.1, 19.2, 18.4, and the same latency |
+| Unawaited redo and held reads, together | 300,000, one run each | The node's thread 13.8, and 47.9 in all | 13.4 and 47.2, which is within the noise |
+
+With those seven, 640 ranges at 100,000 a second still took 119, and 49 of them on the node's thread, which was full. That led to the spacing of proposals.
+
+## The hand-overs
+
+These are the times that work passes from one thread to another, when tenures run on the node's own. Each of the three visits to a tenure adds two if it is lent.
+
+| Path | Hand-overs | They are |
+|---|---|---|
+| A commit across two ranges | 12 | Two with the session, two with `frames` on each of four hops, and two with the follower's log |
+| A strong read | 6 | Two with the session, and two with `frames` on each hop of the leader check |
+
+None was removed. A wake-up is paid for each turn and not for each request, and at 150,000 a second the node's thread spent 8% of its time on them: 2.1 for tenures, 2.1 for the log, 1.8 for frames and 1.2 for look-ups.
+What a hand-over costs a commit is the wait for the next turn. Each hop of 1 ms took 2.0 to 2.3, and a sync of 0.5 ms took 2.3.
+
+## What failed, or was not built
+
+- **Proposals every 4.5 or 6 ms under a light load,** which [once saved](light-load.md#the-timetable) 0.4 cores. Each fails two scenarios of `crowds.rs`.
+- **The node's thread reading and writing the sockets.** On paper that saves two or three wake-ups in a turn, which is 0.1 cores under a light load. Near the top rate it would put the system calls on the busiest thread.
+- **Whole replicas on workers.** At 500,000 a second the node's thread was 85% busy, and nine threads waited for a core. So the machine's cores limit the rate first.
 
 ## Wrong guesses
 
 - I expected allocations and protobuf to be the cost, and wrote a whole Raft before the first profile was ready. The library was a ninth of the thread.
+- I expected the first change to take a quarter off the node's thread with 64 ranges, and it took a twentieth. That thread fills its time: when turns get cheaper it takes more of them, and runs more tenures itself.

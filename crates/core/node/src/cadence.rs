@@ -252,9 +252,9 @@ mod tests {
             cadence.entries = (ranges as f64 * moments) as usize;
             cadence.now = cadence.now + HEARTBEAT_INTERVAL;
             cadence.review(0, false);
-            waits(&cadence)[1].div_duration_f64(TIME_SLOT).round()
+            cadence.proposal_slots
         };
-        assert_eq!([64, 180, 300, 5000, 64].map(&mut slots_with), [2.0, 2.0, 4.0, 6.0, 2.0]);
+        assert_eq!([64, 180, 300, 5000, 64].map(&mut slots_with), [2, 2, 4, 6, 2]);
     }
 
     #[test]
