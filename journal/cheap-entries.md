@@ -41,7 +41,6 @@ Every replica was also ticked and advanced a hundred times a second, and four mo
 - **Prefetching.** Messages, syncs, heartbeats and ticks are taken 32 replicas at a time.
 - **Redo that nothing waits for** goes with the next entry, or after 20 ms. A read of a row that it changed then waits for that entry, where it would have found it under way.
 - **Held reads** are visited only once enough peers have answered their round. Each answer used to wake every range with a read, and each worked out its quorum.
-- **An early sync.** The log batch that peers wait for is cut as soon as their frames are in, and not at the end of the turn.
 - **Longer turns, only where they pay.** A node whose thread is over 85% busy takes one turn in a slot, and proposes in every third. With hundreds of busy ranges it proposes in up to every sixth.
 
 ## What each gained
@@ -52,8 +51,10 @@ Five nodes and the generator had a quiet machine of 32 cores, with builds withou
 |---|---|---|---|
 | The first five above, together | 200,000 a second, three runs each, alternately | The node's thread 20.4, 19.6, 19.6 | 19.1, 19.2, 18.4, and the same latency |
 | Unawaited redo and held reads, together | 300,000, one run each | The node's thread 13.8, and 47.9 in all | 13.4 and 47.2, which is within the noise |
+| Longer turns when strained, with the early sync below | 300,000, one run each | 48.6 in all; commit p50 16.6 ms, p99 23.6 | 45.3; 17.6, 25.1 |
+| | 450,000, one run each | 39.0; 21.4, 57 | 37.3; 22.7, 49 |
 
-With those seven, 640 ranges at 100,000 a second still took 119, and 49 of them on the node's thread, which was full. That led to the spacing of proposals.
+With the first seven, 640 ranges at 100,000 a second still took 119, and 49 of them on the node's thread, which was full. That led to the spacing of proposals, which has not been timed on a quiet machine.
 
 ## The hand-overs
 
@@ -69,6 +70,8 @@ What a hand-over costs a commit is the wait for the next turn. Each hop of 1 ms 
 
 ## What failed, or was not built
 
+- **An early sync,** which cuts the log batch that peers wait for as soon as their frames are in ([the patch](patches/early-sync.patch)). I expected it to take a turn off each commit.
+  In one run at 200,000 a second, together with the longer turns, a log write took 1.4 ms for 1.6. But the median commit took 15.1 ms for 14.4, and the CPU 52.5 µs for 51.0. Longer turns save CPU, so I blame the early sync, though neither ran alone.
 - **Proposals every 4.5 or 6 ms under a light load,** which [once saved](light-load.md#the-timetable) 0.4 cores. Each fails two scenarios of `crowds.rs`.
 - **The node's thread reading and writing the sockets.** On paper that saves two or three wake-ups in a turn, which is 0.1 cores under a light load. Near the top rate it would put the system calls on the busiest thread.
 - **Whole replicas on workers.** At 500,000 a second the node's thread was 85% busy, and nine threads waited for a core. So the machine's cores limit the rate first.
