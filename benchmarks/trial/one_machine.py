@@ -1,152 +1,149 @@
 #!/usr/bin/env python3
-"""Shows where the time goes: the standard mix at each rate in turn, on a new lab of five nodes.
+"""Runs rows of the benchmark on this machine, each on a new lab, and checks every answer.
 
-Each rate gets its outcome. The first also gets a commit's stages, the threads, the slowest seconds and
-commits, and the time and memory that `tallydb check` needs for its history. TALLYDB names the binary.
+A ROW is a name, which may be followed by rates to run in turn on one lab: standard:150000,200000.
+TALLYDB names the binary, and TMPDIR the place for labs. The rows:
 """
 
 import argparse
-import json
-import os
-import re
-import subprocess
+import math
+import sys
 import tempfile
-import threading
-import time
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
-from datetime import datetime
+from dataclasses import dataclass, replace
 from pathlib import Path
-from statistics import mean, median
 
-import samples
-import summary
-from samples import Process, Sample
-from summary import Run, Window
+import details
+import labs
+from labs import Measured, Sideline
 
-TALLYDB = os.environ.get("TALLYDB", "target/release/tallydb")
-SAMPLE_SECONDS = 0.25
-WORST_SECONDS = 3
-# What only some seconds have much of.
-BACKGROUND = ("audit", "flush", "compact", "seal")
+# The generator keeps its history in memory, so that the disk has only the nodes' writes.
+MEMORY = "/dev/shm"
+LONG_RUN_TRANSFERS = 100_000_000
 
 
-@contextmanager
-def lab(folder: Path) -> Iterator[dict[str, Process]]:
-    """Each node logs the slowest commits of every second."""
-    try:
-        command = [TALLYDB, "lab", "up", "--dir", str(folder), "--nodes", "5", "--", "--slow-commit", "1ms"]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-        nodes = json.loads((folder / "lab.json").read_text())["nodes"]
-        yield {f"node{node['id']}": Process(node["pid"], node["http"]) for node in nodes}
-    finally:
-        subprocess.run([TALLYDB, "lab", "down", "--dir", folder], stdout=subprocess.DEVNULL)
+@dataclass(frozen=True)
+class Row:
+    """What a row changes of the standard mix and its set-up."""
+
+    about: str
+    rate: int
+    nodes: int = 5
+    accounts: int = 5_000_000
+    warmup: int = 5
+    # None is as long as the long run's transfers take.
+    seconds: int | None = 60
+    lab_flags: str = ""
+    load_flags: str = ""
+    fault: Sideline | None = None
+    # Whether the nodes start again once the accounts are open, and so have no row in memory.
+    restarts: bool = False
+    shows: tuple[str, ...] = ()
 
 
-def bench(folder: Path, nodes: dict[str, Process], flags: str) -> tuple[Run, list[Sample]]:
-    command = [TALLYDB, "bench", "--dir", str(folder), "--quiet", "--json", *flags.split()]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as load:
-        processes, path = {**nodes, "bench": Process(load.pid)}, folder / "samples.gz"
-        args = path, SAMPLE_SECONDS, lambda: processes, lambda: load.returncode is not None
-        sampler = threading.Thread(target=samples.record, args=args)
-        sampler.start()
-        output, complaints = load.communicate()
-        sampler.join()
-    if not output:
-        raise SystemExit(complaints)
-    return json.loads(output), list(samples.read(path))
+TRANSFERS_ALONE = "--no-reads --no-audits"
+FORTY = Row("", 20_000, nodes=40, accounts=2_000_000, warmup=60, seconds=300, shows=("events",))
+ROWS = {
+    "standard": Row("the standard mix", 150_000),
+    "long": Row("the same, for 100 million transfers", 150_000, seconds=None),
+    "quiet": Row("a light load", 5_000),
+    "ranges": Row("ten times the ranges", 100_000, load_flags="--ranges 640"),
+    "payer": Row(
+        "one account pays all, with UUIDv7 ids, from a cold start",
+        150_000,
+        warmup=0,
+        load_flags=f"--workload hot-payer --ids uuid7 {TRANSFERS_ALONE}",
+    ),
+    "hostile": Row("the hostile mix", 37_500, load_flags="--workload hostile"),
+    "stream": Row("through the libraries' stream", 150_000, load_flags="--via stream"),
+    "wide-clock": Row("with ε = 250 ms", 150_000, lab_flags="--uncertainty 250ms"),
+    "ten": Row("ten nodes; to force relays, build with RELAY_ABOVE at 0", 150_000, nodes=10),
+    "frozen": Row(
+        "25 nodes, of which a coordinator is frozen for a second at a time",
+        50_000,
+        nodes=25,
+        accounts=2_000_000,
+        warmup=15,
+        fault=labs.freeze_coordinators,
+        shows=("events",),
+    ),
+    "cold": Row(
+        "two cold rows for nearly every transfer; their cost is that of the `query` threads",
+        50_000,
+        accounts=20_000_000,
+        warmup=0,
+        seconds=20,
+        load_flags=f"--workload uniform {TRANSFERS_ALONE}",
+        restarts=True,
+        shows=("threads",),
+    ),
+    "calm": replace(FORTY, about="what moves on forty nodes in five minutes"),
+    "stalls": replace(FORTY, about="the same, with each frozen for a tenth of the time", fault=labs.stall_every_node),
+}
 
 
-def check(history: Path) -> str:
-    began = time.monotonic()
-    process = subprocess.Popen([TALLYDB, "check", history, "--scratch", history.parent], stdout=subprocess.DEVNULL)
-    _, status, usage = os.wait4(process.pid, 0)
+def outcome(measured: Measured) -> str:
+    run = measured.run
+    transfers, seconds = max(1, run["committed"] + run["declined"]), run["seconds"]
+    failures = "".join(f" {code} {count}" for code, count in run["failures"].items())
     return (
-        f"check of {history.stat().st_size >> 20} MiB: {time.monotonic() - began:.1f} s, "
-        f"{usage.ru_utime + usage.ru_stime:.0f} s of CPU, {usage.ru_maxrss >> 10} MiB{', FAILED' if status else ''}"
+        f"{run['committed_per_second']:.0f}/s, failed {run['failed']}+{run['reads_failed']}{failures}, "
+        f"commit {run['commit_p50_ms']:.1f}/{run['commit_p99_ms']:.1f}, "
+        f"read {run['read_p50_ms']:.1f}/{run['read_p99_ms']:.1f}, "
+        f"{1e6 * run['server_cpu_seconds'] / transfers:.1f} us, {run['written_bytes_per_transfer'] or 0:.0f} B, "
+        f"cores {run['server_cpu_seconds'] / seconds:.1f}+{run['bench']['cpu_seconds'] / seconds:.1f}, "
+        f"steal {measured.window().machine['steal']:.2f}, {max(it['peak_rss_mib'] for it in run['servers'])} MiB, "
+        f"{run['ranges']} ranges, " + ("verified" if run["verified"] else f"NOT VERIFIED: {run['problems'][0][:100]}")
     )
 
 
-def spread(window: Window) -> str:
-    """How evenly the nodes were loaded."""
-    each = []
-    for node in window.nodes:
-        metrics, threads = window.of(node, "metrics"), window.of(node, "threads")
-        cores = sum(seconds for name, seconds in threads.items() if name.startswith("run "))
-        p99 = summary.quantile_ms(metrics, "commit_seconds", "", 0.99)
-        each.append(f"{metrics['outcomes_total'] / 1000:.0f}/{cores:.1f}/{p99:.0f}")
-    writing = mean(it["log_write_seconds_sum"] for it in summary.each_node([window], "metrics"))
-    load = sum(seconds for name, seconds in window.of("bench", "threads").items() if name.startswith("run "))
-    return f"nodes, k transfers/cores/p99: {' '.join(each)}; {writing:.2f} log writes under way; load {load:.1f} cores"
+def run_row(name: str, rates: list[int], args: argparse.Namespace) -> bool:
+    """Returns whether every run was verified."""
+    row, is_verified = ROWS[name], True
+    shows = dict.fromkeys([*row.shows, *args.show])
+    sidelines: list[Sideline] = [details.record_profile] if "profile" in shows else []
+    sidelines += [row.fault] if row.fault else []
+    with (
+        tempfile.TemporaryDirectory() as work,
+        tempfile.TemporaryDirectory(dir=MEMORY) as memory,
+        labs.founded(Path(work, "lab"), f"--nodes {args.nodes or row.nodes} {row.lab_flags}") as lab,
+    ):
+        flags = f"--accounts {args.accounts or row.accounts} --seed {args.seed} --history {memory}/history"
+        flags += f" {row.load_flags} {args.flags}"
+        if row.restarts:
+            labs.measure(lab, f"{flags} --rate 10", 0, 1)
+            lab.tallydb("lab down")
+            lab.tallydb("lab up")
+        for rate in rates or [row.rate]:
+            seconds = args.seconds or row.seconds or math.ceil(LONG_RUN_TRANSFERS / rate)
+            warmup = row.warmup if args.warmup is None else args.warmup
+            measured = labs.measure(lab, f"{flags} --rate {rate}", warmup, seconds, sidelines)
+            print(f"{name}:{rate} {outcome(measured)}", flush=True)
+            for shown in shows:
+                print("\n".join(details.ALL[shown](measured)), flush=True)
+            is_verified &= measured.run["verified"]
+    return is_verified
 
 
-def slowest_commits(folder: Path, run: Run) -> str:
-    """The stages of the slowest logged commits, as many as a thousandth of those that were timed."""
-    start, end = summary.measured(run)
-    commits = []
-    for log in folder.glob("logs/node*.log"):
-        for logged, fields in re.findall(r"^(\S+) .* slow commit (.*)$", log.read_text(), re.M):
-            # A line is written up to two seconds late.
-            if start + 2 <= datetime.fromisoformat(logged).timestamp() <= end:
-                commits.append({name: float(ms) for name, ms in re.findall(r"(\w+)_ms=(\S+)", fields)})
-    commits.sort(key=lambda commit: -commit["total"])
-    # One commit in 17 is timed.
-    worst = commits[: max(1, run["committed"] // 17 // 1000)]
-    means = (f"{stage} {mean(commit[stage] for commit in worst):.1f}" for stage in (worst or [{}])[0])
-    return f"slowest {len(worst)} logged commits, mean ms: {', '.join(means)}"
-
-
-def slowest_seconds(run: Run, taken: list[Sample]) -> Iterable[str]:
-    """What the machine did in the seconds with the worst p99, beside its median second."""
-
-    def conditions(second: int) -> list[float]:
-        start = run["started"] / 1e9 + second
-        window = Window(taken, start - SAMPLE_SECONDS / 2, start + 1 + SAMPLE_SECONDS)
-        threads, metrics = (summary.total(summary.each_node([window], part)) for part in ("threads", "metrics"))
-        return [
-            summary.quantile_ms(metrics, "log_write_seconds", "", 0.99),
-            window.machine["disk_bytes"] / 1e6,
-            window.machine["steal"],
-            sum(seconds for name, seconds in threads.items() if name.startswith("wait ")),
-            *(threads[f"run {kind}"] for kind in BACKGROUND),
-        ]
-
-    seconds = {it["second"]: [it["commit_p99_ms"], *conditions(it["second"])] for it in measured_seconds(run)}
-    yield f"second: p99, log write p99, disk MB, steal, runnable, cores of {' '.join(BACKGROUND)}"
-    rows = [("median", [median(column) for column in zip(*seconds.values(), strict=True)])]
-    rows += [(str(it), seconds[it]) for it in sorted(seconds, key=lambda it: -seconds[it][0])[:WORST_SECONDS]]
-    for name, row in rows:
-        yield f" {name}: " + " ".join(f"{value:.{0 if place < 3 else 1}f}" for place, value in enumerate(row))
-
-
-def measured_seconds(run: Run) -> list[Run]:
-    return [second for second in run["timeline"] if not second["warmup"] and second["committed"]]
+def parse_row(text: str) -> tuple[str, list[int]]:
+    name, _, rates = text.partition(":")
+    if name not in ROWS:
+        raise argparse.ArgumentTypeError(f"there is no row named {name}")
+    return name, [int(rate) for rate in rates.split(",") if rate]
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--accounts", type=int, default=5_000_000)
-    parser.add_argument("--seconds", type=int, default=30)
-    parser.add_argument("--warmup", type=int, default=5)
+    rows = "".join(f"\n  {name:11} {row.about} [{row.rate}]" for name, row in ROWS.items())
+    parser = argparse.ArgumentParser(description=f"{__doc__}{rows}", formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("rows", type=parse_row, nargs="+", metavar="ROW")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("rates", type=int, nargs="+", help="transfers offered in a second")
+    parser.add_argument("--show", action="append", choices=details.ALL, default=[], help="`profile` needs perf")
+    parser.add_argument("--flags", default="", help="more flags of `tallydb bench`, as in --flags=--no-audits")
+    for setting in "nodes", "accounts", "warmup", "seconds":
+        parser.add_argument(f"--{setting}", type=int, help="in place of the row's")
     args = parser.parse_args()
-    flags = f"--accounts {args.accounts} --seconds {args.seconds} --warmup {args.warmup} --seed {args.seed}"
-    with tempfile.TemporaryDirectory() as work:
-        folder, history = Path(work, "lab"), Path(work, "history")
-        with lab(folder) as nodes:
-            for place, rate in enumerate(args.rates):
-                keep = f"--history {history}" if place == 0 else ""
-                run, taken = bench(folder, nodes, f"{flags} --rate {rate} {keep}")
-                window = Window(taken, *summary.measured(run))
-                cost = 1e6 * run["server_cpu_seconds"] / max(1, run["committed"])
-                print(f"{summary.outcome(run)}, {cost:.1f} us, steal {window.machine['steal']:.2f}", flush=True)
-                if keep:
-                    lines = [summary.stages([window]), summary.threads(run, [window]), summary.machine(window)]
-                    lines += [spread(window), slowest_commits(folder, run), *slowest_seconds(run, taken)]
-                    lines += [summary.each_second(run, "commit_p99_ms")]
-                    print("\n".join(lines), flush=True)
-        print(check(history))
+    verdicts = [run_row(name, rates, args) for name, rates in args.rows]
+    if not all(verdicts):
+        sys.exit("error: a run was not verified")
 
 
 if __name__ == "__main__":

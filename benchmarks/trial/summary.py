@@ -18,7 +18,7 @@ Run = dict[str, Any]
 
 STAGES = ("queue", "lookup", "locks", "replication", "commit_wait")
 BUSY = ("user", "nice", "system", "irq", "softirq")
-EVENTS = ("leases_opened", "snapshots", "splits", "redirects", "relayed_calls")
+EVENTS = ("leases_opened", "leases_lost", "snapshots", "splits", "redirects", "relayed_calls")
 
 
 def total(parts: Iterable[Counters]) -> Counters:
@@ -117,6 +117,7 @@ def events(run: Run, windows: list[Window]) -> str:
     metrics = total(each_node(windows, "metrics"))
     counts = {name: metrics[f"{name}_total"] for name in EVENTS}
     counts |= {"refused for " + name.split('"')[1]: it for name, it in metrics.items() if name.startswith("overloads_")}
+    counts |= {name.split('"')[1]: it for name, it in metrics.items() if name.startswith("range_changes_")}
     return ", ".join(f"{name} {rate * run['seconds']:.0f}" for name, rate in counts.items() if rate) or "no events"
 
 
