@@ -6,7 +6,7 @@
 
 use tally_types::{Map, NodeId, Route};
 
-use crate::placement::{ChangeKind, PlannedChange};
+use crate::placement::{Cause, ChangeKind, PlannedChange};
 
 /// At most this many changes leave the queue at once, so that a large plan does not stall the node.
 const MAX_TAKEN_AT_ONCE: usize = 256;
@@ -15,6 +15,7 @@ const MAX_TAKEN_AT_ONCE: usize = 256;
 #[derive(Debug)]
 pub struct Proposal {
     pub change: PlannedChange,
+    pub cause: Cause,
     pub generation: u64,
     /// Whether placement knew that an operator had placed the range.
     pub is_manual: bool,
@@ -24,10 +25,17 @@ pub struct Proposal {
 }
 
 impl Proposal {
-    pub fn new(change: PlannedChange, route: &Route, is_manual: bool) -> Self {
+    pub fn new(change: PlannedChange, cause: Cause, route: &Route, is_manual: bool) -> Self {
         let Route { descriptor, leader, .. } = route;
         let is_exempt = change.kind.targets().iter().all(|to| descriptor.learners.contains(to));
-        Self { change, generation: descriptor.generation, is_manual, sender: *leader, is_exempt }
+        Self {
+            change,
+            cause,
+            generation: descriptor.generation,
+            is_manual,
+            sender: *leader,
+            is_exempt,
+        }
     }
 }
 

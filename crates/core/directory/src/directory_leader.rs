@@ -22,7 +22,7 @@ use crate::{
     ids::Ids,
     node_table::{NodeTable, REPORT_TTL},
     orders::Orders,
-    placement::ChangeKind,
+    placement::{Cause, ChangeKind},
     range_table::RangeTable,
     round::{News, PlacementRound},
     store::{Fact, Loader, Slot, Store},
@@ -122,6 +122,7 @@ pub struct DirectoryLeader<C> {
 
     requests: Vec<(Task, Request)>,
     replies: Vec<(C, Result<Response, Rejection>)>,
+    causes: Vec<Cause>,
 }
 
 impl<C: Copy> DirectoryLeader<C> {
@@ -171,6 +172,7 @@ impl<C: Copy> DirectoryLeader<C> {
             review_leavers_at: now,
             requests: Vec::new(),
             replies: Vec::new(),
+            causes: Vec::new(),
         };
         directory_leader.sync_rows(now);
         directory_leader
@@ -242,6 +244,11 @@ impl<C: Copy> DirectoryLeader<C> {
     /// The requests to route.
     pub fn take_requests(&mut self) -> Vec<(Task, Request)> {
         std::mem::take(&mut self.requests)
+    }
+
+    /// The cause of each change that those requests ask for.
+    pub fn take_causes(&mut self) -> Vec<Cause> {
+        std::mem::take(&mut self.causes)
     }
 
     /// The replies to deliver.

@@ -38,6 +38,7 @@
 
 mod balance;
 mod bounds;
+mod cause;
 mod cells;
 mod leases;
 mod projection;
@@ -45,6 +46,7 @@ mod replicas;
 mod usage;
 mod view;
 
+pub use cause::{Cause, CauseCounts};
 pub(crate) use projection::VOTERS;
 pub use replicas::voters_for;
 pub use usage::Usage;

@@ -80,10 +80,10 @@ impl PlacementRound {
             };
             let plan = placement::plan(&self.policy, &view);
             anchor_zone = plan.anchor_zone;
-            proposals.extend(plan.changes.into_iter().map(|change| {
+            proposals.extend(plan.changes.into_iter().map(|(change, cause)| {
                 let entry = self.ranges.get(change.range).expect("it was in the view");
                 let is_manual = self.restricted.contains_key(&change.range);
-                Proposal::new(change, &entry.status.route, is_manual)
+                Proposal::new(change, cause, &entry.status.route, is_manual)
             }));
         }
         Placed {

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use tally_directory::placement::CauseCounts;
 pub use tally_directory::{Placed, PlacementRound};
 pub use tally_range::{Fetch, LogBatch};
 use tally_storage::{Answer, Entry, Query, Write};
@@ -244,6 +245,8 @@ pub struct Counters {
     pub relayed: u64,
     /// Look-ups answered as the directory.
     pub lookups: u64,
+    /// Changes that it has asked of ranges, as the directory.
+    pub changes: CauseCounts,
     /// Tenures begun.
     pub leases_opened: u64,
     /// Leases that ended without a lease transfer.

@@ -307,6 +307,8 @@ fn ranges(page: &mut Page, status: &Status) {
     ] {
         page.counter(name, help, count);
     }
+    let help = "Changes that it asked of ranges, as the directory.";
+    page.counters("range_changes", help, "cause", counters.changes.iter());
 }
 
 fn disk(page: &mut Page, status: &Status) {

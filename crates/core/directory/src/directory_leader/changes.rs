@@ -4,7 +4,7 @@ use tally_types::{Failure, NodeId, Order, RangeId, Request, Reshape, Response, U
 
 use super::{DirectoryLeader, Job, Purpose};
 use crate::{
-    placement::{ChangeKind, PlannedChange},
+    placement::{Cause, ChangeKind, PlannedChange},
     store::Slot,
 };
 
@@ -18,7 +18,7 @@ impl<C: Copy> DirectoryLeader<C> {
             for (order, change) in
                 self.orders.due(now, &self.range_table, &self.node_table, &regions)
             {
-                self.start(now, change, Some(order));
+                self.start(now, change, Cause::Order, Some(order));
             }
             self.record_duties(now);
         }
@@ -63,6 +63,7 @@ impl<C: Copy> DirectoryLeader<C> {
         &mut self,
         now: Uptime,
         PlannedChange { range, kind }: PlannedChange,
+        cause: Cause,
         order: Option<Order>,
     ) {
         if self.jobs.contains_key(&range) {
@@ -83,7 +84,8 @@ impl<C: Copy> DirectoryLeader<C> {
             ChangeKind::Grow(to) => (start, Reshape::Grow { range, to }),
             ChangeKind::Lease(to) => (start, Reshape::Lease { range, to }),
         };
-        tracing::debug!(%range, step = ?kind, ordered = order.is_some(), "reshaping");
+        tracing::debug!(%range, step = ?kind, ?cause, "reshaping");
+        self.causes.push(cause);
         self.send(Purpose::Reshape(range), Request::Reshape { position, change: Box::new(change) });
         if let Some(order) = &order {
             self.orders.started(order);
@@ -103,7 +105,8 @@ impl<C: Copy> DirectoryLeader<C> {
         {
             // Ask again at once. If it were left for placement to find, the move would go uncounted
             // for a round.
-            return self.start(now, PlannedChange { range: id, kind: job.kind }, None);
+            let change = PlannedChange { range: id, kind: job.kind };
+            return self.start(now, change, Cause::MoveResumed, None);
         }
         match &result {
             Ok(Response::Routes(routes)) => {

@@ -102,7 +102,7 @@ impl<C: Copy> DirectoryLeader<C> {
         self.jobs.values().for_each(|job| under_way.add(job.sender, &job.kind));
         for proposal in self.queue.take(under_way, self.policy.moves_per_node) {
             if self.still_holds(now, &proposal) {
-                self.start(now, proposal.change, None);
+                self.start(now, proposal.change, proposal.cause, None);
             }
         }
     }

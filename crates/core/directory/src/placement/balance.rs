@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{
-    Freedom, NodeState,
+    Cause, Freedom, NodeState,
     cells::{Cell, CellIndex, Cells},
     projection::{Projection, RangeIndex, Share},
 };
@@ -44,7 +44,12 @@ pub fn seek_larger_nodes(cluster: &mut Projection, cells: &Cells) {
                 .map(|(to, node)| (to, (node.load + load) / node.cores))
                 .min_by(|a, b| a.1.total_cmp(&b.1));
             if let Some((to, _)) = best.filter(|(_, level)| *level < load / cores) {
-                cluster.propose_move(index, Some(cell.anchor()), Some(to.anchor()));
+                cluster.propose_move(
+                    index,
+                    Some(cell.anchor()),
+                    Some(to.anchor()),
+                    Cause::MoveForLoad,
+                );
                 // The node's load will not show this range until it has arrived.
                 return;
             }
@@ -97,7 +102,8 @@ fn move_one_from_each(
         if let Some((range, to)) = emptier.take(MAX_TARGETS).find_map(best) {
             cell_shares.shift(cluster, range, from, to);
             let [from, to] = [from, to].map(|cell| Some(cells.all[cell].anchor()));
-            cluster.propose_move(range, from, to);
+            let cause = if measure == LOAD { Cause::MoveForLoad } else { Cause::MoveForBytes };
+            cluster.propose_move(range, from, to, cause);
             has_moved = true;
         }
     }
@@ -129,7 +135,7 @@ pub fn guests(cluster: &mut Projection, cells: &mut Cells) {
         }
         let best = cells.guests(cluster, index).filter_map(gain).max_by(|a, b| a.0.total_cmp(&b.0));
         if let Some((_, from, to)) = best.filter(|(gain, ..)| *gain > 0.0) {
-            cluster.propose_move(index, Some(from), Some(to));
+            cluster.propose_move(index, Some(from), Some(to), Cause::MoveForBytes);
             cells.add_host(index, to);
         }
     }

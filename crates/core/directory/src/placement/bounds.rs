@@ -5,7 +5,7 @@ use std::time::Duration;
 use tally_types::{Key, Position, Span};
 
 use super::{
-    ChangeKind, Freedom, NodeState,
+    Cause, ChangeKind, Freedom, NodeState,
     cells::Cells,
     projection::{NodeIndex, Projection, Range, RangeIndex},
 };
@@ -76,11 +76,12 @@ pub fn split(cluster: &mut Projection, cells: &Cells) {
         // A restore has cut its ranges to fit already.
         let max_bytes =
             if range.view.status.is_shut { cluster.policy.split_bytes } else { limits.bytes };
+        let cause = if by_load.is_some() { Cause::SplitForLoad } else { Cause::SplitForSize };
         let at = by_load.or_else(|| split_by_size(range, max_bytes))?;
-        (range.allows(Freedom::JustMoved) && !range.is_directory()).then_some((index, at))
+        (range.allows(Freedom::JustMoved) && !range.is_directory()).then_some((index, at, cause))
     });
-    for (index, at) in splits.take(MAX_SPLITS).collect::<Vec<_>>() {
-        cluster.propose(index, ChangeKind::Split { at, pinned: false });
+    for (index, at, cause) in splits.take(MAX_SPLITS).collect::<Vec<_>>() {
+        cluster.propose(index, ChangeKind::Split { at, pinned: false }, cause);
     }
 }
 
@@ -110,7 +111,7 @@ pub fn refine(cluster: &mut Projection, cells: &Cells, ranges: &[RangeIndex]) ->
         Some((range.load, index, load_split_point(cluster, range)?))
     });
     let Some((_, index, at)) = splits.min_by(|a, b| a.0.total_cmp(&b.0)) else { return false };
-    cluster.propose(index, ChangeKind::Split { at, pinned: false });
+    cluster.propose(index, ChangeKind::Split { at, pinned: false }, Cause::SplitForLoad);
     true
 }
 
@@ -136,7 +137,7 @@ pub fn gather(cluster: &mut Projection, cells: &Cells) {
             && cluster.can_send(index)
             && cluster.can_receive(to)
         {
-            cluster.propose_move(index, Some(from), Some(to));
+            cluster.propose_move(index, Some(from), Some(to), Cause::MoveForMerge);
         }
     }
 }
@@ -156,7 +157,7 @@ pub fn merge(cluster: &mut Projection, cells: &Cells) {
             && cluster.ranges[index - 1..=index].iter().all(is_still)
             && is_beside_its_neighbour(cluster, index)
         {
-            cluster.propose(index, ChangeKind::Merge);
+            cluster.propose(index, ChangeKind::Merge, Cause::Merge);
             merges += 1;
         }
     }

@@ -4,7 +4,7 @@
 //! is then too heavy to be worth moving, so everything else leaves that node instead.
 
 use super::{
-    ChangeKind, Freedom, NodeState, bounds,
+    Cause, ChangeKind, Freedom, NodeState, bounds,
     cells::Cells,
     projection::{NodeIndex, Projection, Range, RangeIndex, Share},
 };
@@ -34,7 +34,11 @@ pub fn evacuate(cluster: &mut Projection) {
         if let Some(to) = better_leaseholder(cluster, range)
             && (cluster.nodes[to].lease_transfers as usize) < max_transfers(cluster)
         {
-            cluster.propose(range, ChangeKind::Lease(cluster.nodes[to].id));
+            cluster.propose(
+                range,
+                ChangeKind::Lease(cluster.nodes[to].id),
+                Cause::LeaseForSuitability,
+            );
         }
     }
 }
@@ -80,10 +84,12 @@ pub fn balance(cluster: &mut Projection, cells: &Cells) {
     let mut busiest: Vec<NodeIndex> = (0..cluster.nodes.len()).collect();
     busiest.sort_by(|&a, &b| cluster.excess(b).total_cmp(&cluster.excess(a)));
     for &from in &busiest {
+        let is_leaving = cluster.nodes[from].state == NodeState::Leaving;
+        let cause = if is_leaving { Cause::LeaseOfLeaver } else { Cause::LeaseForLoad };
         while let Some((range, to)) =
             best_lease_transfer(cluster, from, &leases[from], is_rebalancing[from])
         {
-            cluster.propose(range, ChangeKind::Lease(cluster.nodes[to].id));
+            cluster.propose(range, ChangeKind::Lease(cluster.nodes[to].id), cause);
         }
     }
 
@@ -131,7 +137,7 @@ fn separate_hot_keys(
     });
     let best = offers.filter(|(left, ..)| *left > 0.0).max_by(|a, b| a.0.total_cmp(&b.0));
     let Some((_, index, to)) = best else { return false };
-    cluster.propose(index, ChangeKind::Lease(cluster.nodes[to].id));
+    cluster.propose(index, ChangeKind::Lease(cluster.nodes[to].id), Cause::LeaseForLoad);
     true
 }
 

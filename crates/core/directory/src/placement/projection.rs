@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use smallvec::SmallVec;
 use tally_types::{Descriptor, NodeId, RangeId, RegionId, Suitability};
 
-use super::{ChangeKind, Freedom, NodeState, PlannedChange, RangeView, View, voters_for};
+use super::{Cause, ChangeKind, Freedom, NodeState, PlannedChange, RangeView, View, voters_for};
 use crate::{Policy, RegionLimits};
 
 /// The most voters that a range has, and so the most zones that matter to it.
@@ -113,7 +113,7 @@ pub struct Projection<'a> {
     pub moves_per_node: u32,
     /// By node id.
     indices: Vec<Option<NodeIndex>>,
-    changes: Vec<PlannedChange>,
+    changes: Vec<(PlannedChange, Cause)>,
 }
 
 impl<'a> Projection<'a> {
@@ -151,7 +151,7 @@ impl<'a> Projection<'a> {
         cluster
     }
 
-    pub fn into_changes(self) -> Vec<PlannedChange> {
+    pub fn into_changes(self) -> Vec<(PlannedChange, Cause)> {
         self.changes
     }
 
@@ -284,10 +284,11 @@ impl<'a> Projection<'a> {
         serving.count().max(own_zones.len()) < 3 || 2 * gained < voters.len().max(wanted)
     }
 
-    pub fn propose(&mut self, range: RangeIndex, kind: ChangeKind) {
+    pub fn propose(&mut self, range: RangeIndex, kind: ChangeKind, cause: Cause) {
         assert!(!self.ranges[range].taken, "a range takes one change at a time");
         self.apply(range, &kind);
-        self.changes.push(PlannedChange { range: self.ranges[range].descriptor().id, kind });
+        self.changes
+            .push((PlannedChange { range: self.ranges[range].descriptor().id, kind }, cause));
     }
 
     pub fn propose_move(
@@ -295,9 +296,10 @@ impl<'a> Projection<'a> {
         range: RangeIndex,
         from: Option<NodeIndex>,
         to: Option<NodeIndex>,
+        cause: Cause,
     ) {
         let id = |node: NodeIndex| self.nodes[node].id;
-        self.propose(range, ChangeKind::Move { from: from.map(id), to: to.map(id) });
+        self.propose(range, ChangeKind::Move { from: from.map(id), to: to.map(id) }, cause);
         from.into_iter().chain(to).for_each(|node| self.sort(self.nodes[node].zone));
     }
 
@@ -314,8 +316,8 @@ impl<'a> Projection<'a> {
                 || (regions.len() == 3 && shares_region))
     }
 
-    pub fn propose_growth(&mut self, range: RangeIndex, to: [NodeIndex; 2]) {
-        self.propose(range, ChangeKind::Grow(to.map(|node| self.nodes[node].id)));
+    pub fn propose_growth(&mut self, range: RangeIndex, to: [NodeIndex; 2], cause: Cause) {
+        self.propose(range, ChangeKind::Grow(to.map(|node| self.nodes[node].id)), cause);
         to.into_iter().for_each(|node| self.sort(self.nodes[node].zone));
     }
 

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use super::{
-    Freedom, NodeState,
+    Cause, Freedom, NodeState,
     cells::Cells,
     projection::{NodeIndex, Projection, RangeIndex, VOTERS},
 };
@@ -29,7 +29,7 @@ pub fn finish_moves(cluster: &mut Projection, cells: &Cells) {
             cluster.must_go(index, from) || voters_beside(to) <= voters_beside(from)
         });
         if keeps_spread && cluster.has_room(index, from, to) {
-            give_replica(cluster, cells, index, from, to);
+            give_replica(cluster, cells, index, from, to, Cause::MoveResumed);
         }
     }
 }
@@ -63,12 +63,13 @@ pub fn repair(cluster: &mut Projection, cells: &mut Cells) {
             going.into_iter().rev().map(Some).chain((voters.len() < wanted).then_some(None));
         if voters.len() > VOTERS {
             let from = least_needed(cluster, cells, index, voters[0]);
-            cluster.propose_move(index, from, None);
+            cluster.propose_move(index, from, None, Cause::MoveForRepair);
         } else if cluster.can_send(index)
             && let Some((from, to)) =
                 sources.find_map(|from| Some((from, cells.host(cluster, index, from)?)))
         {
-            for host in give_replica(cluster, cells, index, from, to).into_iter().flatten() {
+            let hosts = give_replica(cluster, cells, index, from, to, Cause::MoveForRepair);
+            for host in hosts.into_iter().flatten() {
                 cells.add_host(index, host);
             }
         }
@@ -83,9 +84,10 @@ fn give_replica(
     range: RangeIndex,
     from: Option<NodeIndex>,
     to: NodeIndex,
+    cause: Cause,
 ) -> [Option<NodeIndex>; 2] {
     if from.is_some() || !cluster.needs_fifth_at_once(range, to) {
-        cluster.propose_move(range, from, Some(to));
+        cluster.propose_move(range, from, Some(to), cause);
         return [Some(to), None];
     }
     cluster.ranges[range].voters.push(to);
@@ -94,7 +96,7 @@ fn give_replica(
     let fifth = fifth.or_else(|| cells.host(cluster, range, None));
     cluster.ranges[range].voters.pop();
     let Some(fifth) = fifth else { return [None; 2] };
-    cluster.propose_growth(range, [to, fifth]);
+    cluster.propose_growth(range, [to, fifth], cause);
     [Some(to), Some(fifth)]
 }
 
@@ -110,7 +112,7 @@ pub fn follow_anchors(cluster: &mut Projection, cells: &Cells) {
         {
             let from = least_needed(cluster, cells, index, to);
             if cluster.has_room(index, from, to) {
-                cluster.propose_move(index, from, Some(to));
+                cluster.propose_move(index, from, Some(to), Cause::MoveToCell);
             }
         }
     }
@@ -139,7 +141,7 @@ pub fn spread_over_regions(cluster: &mut Projection, cells: &mut Cells) {
                 && cluster.has_room(index, from, *node)
         });
         if let Some(to) = hosts.min_by_key(|&node| beside(node)) {
-            cluster.propose_move(index, from, Some(to));
+            cluster.propose_move(index, from, Some(to), Cause::MoveForSpread);
             cells.add_host(index, to);
         }
     }
@@ -157,7 +159,7 @@ pub fn spread(cluster: &mut Projection, cells: &mut Cells) {
             && let Some(to) = cells.host(cluster, index, Some(from))
             && voters_in_zone(cluster, to) + 2 <= voters_in_zone(cluster, from)
         {
-            cluster.propose_move(index, Some(from), Some(to));
+            cluster.propose_move(index, Some(from), Some(to), Cause::MoveForSpread);
             cells.add_host(index, to);
         }
     }

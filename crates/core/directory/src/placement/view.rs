@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tally_types::{Key, NodeId, Position, RangeId, RangeStatus, Suitability};
 
-use super::Usage;
+use super::{Cause, Usage};
 use crate::RegionLimits;
 
 /// The cluster, as far as the directory leader knows it.
@@ -93,7 +93,7 @@ pub enum Freedom {
 pub struct Plan {
     /// At most one change for each range, the most urgent first, and none once the cluster is in shape.
     /// A node may be named in more moves than it should make at once.
-    pub changes: Vec<PlannedChange>,
+    pub changes: Vec<(PlannedChange, Cause)>,
     /// For the next [`View`]. `None` if there are too few zones for cells.
     pub anchor_zone: Option<u16>,
 }

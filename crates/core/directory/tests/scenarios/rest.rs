@@ -61,7 +61,7 @@ fn a_large_range_that_is_stuck_between_two_cells_does_not_chase_the_others_back_
             anchor_zone: None,
         };
         let mut moves = 0;
-        for change in plan(&Policy::default(), &view).changes {
+        for (change, _) in plan(&Policy::default(), &view).changes {
             let ChangeKind::Move { from, to } = change.kind else { continue };
             let moved = &mut ranges[change.range.0 as usize - 1].route.descriptor;
             let voters = &mut Arc::make_mut(moved).voters;

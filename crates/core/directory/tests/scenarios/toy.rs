@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tally_directory::{DirectoryLeader, Placed, Policy, Task};
+use tally_directory::{DirectoryLeader, Placed, Policy, Task, placement::Cause};
 use tally_types::{
     DataRequest, DirectoryRequest, Failure, Health, Member, NodeId, Order, Position, RangeId,
     RangeStatus, Regions, Rejection, Report, ReportResponse, Request, Reshape, Response, Setup,
@@ -73,6 +73,7 @@ pub struct Toy {
     pub delayed: Vec<Request>,
     /// Every change that the directory leader has asked for.
     pub asked: Vec<Reshape>,
+    pub causes: Vec<Cause>,
     pub directory_leader: DirectoryLeader<usize>,
     /// How long a round of placement takes in the toy's time.
     pub round_takes: Duration,
@@ -111,6 +112,7 @@ impl Toy {
             writes: Writes::Work,
             delayed: Vec::new(),
             asked: Vec::new(),
+            causes: Vec::new(),
             directory_leader: DirectoryLeader::new(
                 policy.clone(),
                 Regions::default(),
@@ -278,6 +280,7 @@ impl Toy {
         self.report();
         self.with_leader(|leader| leader.tick(now));
         self.run_placement();
+        self.causes.extend(self.directory_leader.take_causes());
         for (task, request) in self.directory_leader.take_requests() {
             if let Request::Reshape { change, .. } = &request {
                 self.asked.push((**change).clone());

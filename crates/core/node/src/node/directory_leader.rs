@@ -123,6 +123,7 @@ impl Node {
 
     pub(super) fn drain_directory_leader(&mut self) {
         let Some((_, directory_leader)) = &mut self.directory_leader else { return };
+        directory_leader.take_causes().into_iter().for_each(|it| self.counters.changes.add(it));
         let (requests, replies) =
             (directory_leader.take_requests(), directory_leader.take_replies());
         for (task, request) in requests {
