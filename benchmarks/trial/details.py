@@ -48,7 +48,9 @@ def machine(measured: Measured) -> Iterable[str]:
 
 
 def events(measured: Measured) -> Iterable[str]:
-    yield summary.events(measured.run, [measured.window()])
+    before = Window(measured.taken, 0, summary.measured(measured.run)[0])
+    yield f"in the {before.seconds:.0f} s before: {summary.events(before.seconds, [before])}"
+    yield f"in the run: {summary.events(measured.run['seconds'], [measured.window()])}"
 
 
 def timeline(measured: Measured) -> Iterable[str]:

@@ -113,12 +113,12 @@ def threads(run: Run, windows: list[Window]) -> str:
     return f"{sum(running.values()) * scale:.1f} us a transfer; us run/us runnable/busiest %: {', '.join(kinds)}"
 
 
-def events(run: Run, windows: list[Window]) -> str:
+def events(seconds: float, windows: list[Window]) -> str:
     metrics = total(each_node(windows, "metrics"))
     counts = {name: metrics[f"{name}_total"] for name in EVENTS}
     counts |= {"refused for " + name.split('"')[1]: it for name, it in metrics.items() if name.startswith("overloads_")}
     counts |= {name.split('"')[1]: it for name, it in metrics.items() if name.startswith("range_changes_")}
-    return ", ".join(f"{name} {rate * run['seconds']:.0f}" for name, rate in counts.items() if rate) or "no events"
+    return ", ".join(f"{name} {rate * seconds:.0f}" for name, rate in counts.items() if rate) or "no events"
 
 
 def machine(window: Window) -> str:
@@ -145,7 +145,7 @@ def describe(name: str, run: Run, hosts: dict[str, list[Sample]], faults: list[d
         yield "no node's sample lies within the run"
         return
     every = list(windows.values())
-    yield from (stages(every), threads(run, every), events(run, every))
+    yield from (stages(every), threads(run, every), events(run["seconds"], every))
     steals = [window.machine["steal"] for window in every]
     yield f"steal on {len(windows)} hosts: median {median(steals):.2f} cores, most {max(steals):.2f}"
     for host, window in windows.items():
