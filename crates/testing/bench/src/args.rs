@@ -13,9 +13,10 @@ use crate::{
 };
 
 const READS_PER_TRANSFER: f64 = 14.0 / 3.0;
-/// About two thirds of what a thread can send. Each further thread makes the batches smaller, and its
-/// messages cost the machine over half a core. See journal/cheaper-clients.md.
-const REQUESTS_PER_THREAD: f64 = 340_000.0;
+/// About half of what a thread can send. A busier one falls behind at times, which counts as the cluster's
+/// latency. But each further thread makes the batches smaller, and its messages cost the machine over
+/// half a core. See journal/the-generators-tail.md.
+const REQUESTS_PER_THREAD: f64 = 240_000.0;
 /// A hostile request counts as this many, since some take several calls, or have hundreds of legs.
 const HOSTILE_COST: f64 = 1.5;
 /// The same, when a thread has a stream. There must be streams enough to share among the gateways.
