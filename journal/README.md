@@ -151,6 +151,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 **Records of runs**
 
 - [test-runs.md](test-runs.md): the black-box suite, sweeps of seeds and long chaos runs
+- [the-generators-tail.md](the-generators-tail.md): the part of the p99 that was the benchmark's own
 - [where-the-time-goes.md](where-the-time-goes.md): the main job against the hardware's limit
 - [benchmark-history.md](benchmark-history.md): five nodes, from the first commit that did the whole job
 - [forty-machines.md](forty-machines.md): what ten separate machines showed, and the questions left for forty

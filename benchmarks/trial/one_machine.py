@@ -89,6 +89,7 @@ def outcome(measured: Measured) -> str:
         f"{run['committed_per_second']:.0f}/s, failed {run['failed']}+{run['reads_failed']}{failures}, "
         f"commit {run['commit_p50_ms']:.1f}/{run['commit_p99_ms']:.1f}, "
         f"read {run['read_p50_ms']:.1f}/{run['read_p99_ms']:.1f}, "
+        f"audit {run['audit_max_ms'] / 1000:.1f} s, "
         f"{1e6 * run['server_cpu_seconds'] / transfers:.1f} us, {run['written_bytes_per_transfer'] or 0:.0f} B, "
         f"cores {run['server_cpu_seconds'] / seconds:.1f}+{run['bench']['cpu_seconds'] / seconds:.1f}, "
         f"steal {measured.window().machine['steal']:.2f}, {max(it['peak_rss_mib'] for it in run['servers'])} MiB, "
