@@ -158,6 +158,14 @@ faults: build libraries $(if $(TALLYDB_OLD),,target/release/tallydb-0.1.0) $(if 
 	cd crates/io/server/console/test && npm ci --silent
 	bash -ec '. scripts/toolchain.sh && PATH=$$PATH:$$tools:/usr/sbin tests/faults/run'
 
+# A later release, for the test of rolling upgrades: this checkout, with a format that changes a message and a stored type.
+target/release/tallydb-next: build
+	tests/upgrade/next.sh target/next
+	target/next/scripts/cargo build --locked --release --package tallydb --target-dir target
+	mv target/next/target/release/tallydb $@
+	target/next/scripts/cargo run --locked --release --package tally-sim --target-dir target -- --upgrade --seeds 0..200
+	rm -r target/next
+
 # An earlier release, from git's history, for the cases about upgrades.
 target/release/tallydb-%: | build
 	rm -rf target/$* && mkdir target/$*
@@ -177,10 +185,11 @@ scenarios: build
 	@scripts/setup.sh go faults
 	LABS=$$((($(CORES) + 5) / 6)) tests/conformance/parallel.sh target/release/tallydb $(SEED)
 
-## Upgrades clusters of the last release to this build.
-upgrade: build target/release/tallydb-2fc6029d
+## Upgrades clusters of the last release to this build, and one of this build, node by node, to a later format.
+upgrade: build target/release/tallydb-2fc6029d target/release/tallydb-next
 	@scripts/setup.sh faults
 	tests/upgrade/test.sh target/release/tallydb-2fc6029d target/release/tallydb
+	tests/upgrade/test.sh target/release/tallydb target/release/tallydb-next rolling
 
 ## Follows the operators' runbook under load. It needs root.
 runbook: build

@@ -3,7 +3,7 @@
 #
 #   tests/upgrade/test.sh OLD NEW [CASE...]       two tallydb binaries; the cases are the functions `case_*`
 #
-# With no CASE it runs all but `rolling`, which needs two releases that read each other's formats.
+# With no CASE it runs all but `rolling`, whose NEW is what `next.sh` makes of OLD.
 # shellcheck disable=SC2317,SC2329 # The cases are called by name.
 set -euo pipefail
 
@@ -257,26 +257,69 @@ restore_and_check() {
     "$new" lab down >/dev/null
 }
 
-# Takes every node of a secure lab from OLD to NEW, back, and forward again, under a load whose every answer is checked.
+# The runbook's steps "Node by node", on a secure lab, under a load whose every answer is checked.
 case_rolling() {
-    local hostile=(bench --workload hostile --accounts 2000 --rate 300 --quiet) release node
+    local format follower
     "$old" lab up --secure --memory-mib 512 >/dev/null
-    "$old" "${hostile[@]}" --seconds 2 >/dev/null
-    "$old" "${hostile[@]}" --seconds "${DURATION:-90}" &
+    "$old" "${bench[@]}" --seconds 2 >/dev/null
+    "$new" "${bench[@]}" --seconds "${DURATION:-120}" --json >"$work/load.json" 2>"$work/bench.log" &
     jobs+=($!)
+    eventually "$old" status
+    format=$("$old" upgrade status --json | jq .active_format)
+    "$old" backup --to "$work/backups" --follow &>"$work/follower.log" &
+    follower=$!
+    jobs+=("$follower")
     sleep 3
-    for release in "$new" "$old" "$new"; do
-        for node in 1 2 3 4 5; do
-            "$release" lab stop $node
-            "$release" lab start $node
-            eventually is_ready "$release"
-        done
-    done
+
+    roll "$new" 1 2 3 4
+    refuses_to_finalize "does not know format"
+    roll "$new" 5
+    "$new" range verify >/dev/null
+    "$new" backup --to "$work/undecided" &>/dev/null
+    [ "$(jq .format "$work"/undecided/*/manifest.json)" = "$format" ] || fail "the old release could not restore that backup"
+    roll "$old" 1 2 3 4 5
+    "$old" range verify >/dev/null
+    roll "$new" 1 2 3 4 5
+    refuses_to_finalize "a command or a Rust client"
+    ! has_new_rows || fail "a value of the new format was stored too early"
+
+    kill "$follower"
+    wait "$follower" || fail "the old release could not take backups meanwhile: $(cat "$work/follower.log")"
+    "$new" upgrade finalize --json | jq --exit-status ".active_format == $format + 1 and .state == \"final\"" >/dev/null ||
+        fail "the format was not raised"
+    eventually has_new_rows
+    [[ $("$old" status 2>&1) == *"too old"* ]] || fail "an old client was let in"
+    "$new" lab stop 1 >/dev/null
+    [[ $("$old" start --config "$TALLYDB_DIR/config/node1.toml" 2>&1) == *"too new"* ]] || fail "the old release ran on a new disk"
+    "$new" lab start 1 >/dev/null
+    eventually is_ready "$new"
+    # Whichever node leads the directory, another must then read the new rows.
+    roll "$new" 2 3 4 5
+
     kill -0 "${jobs[0]}" || fail "the load ended early; raise DURATION"
-    wait "${jobs[0]}"
+    wait "${jobs[0]}" || fail "$(cat "$work/bench.log")"
+    tail -n 1 "$work/load.json" | jq --exit-status '.verified and .committed > 0 and .failed == 0' >/dev/null ||
+        fail "transfers failed: $(tail -n 1 "$work/load.json")"
     "$new" range verify >/dev/null
     "$new" audit >/dev/null
 }
+
+# Restarts the nodes $2... on the binary $1, one at a time.
+roll() {
+    local node
+    for node in "${@:2}"; do
+        "$1" lab stop "$node" >/dev/null
+        "$1" lab start "$node" >/dev/null
+        eventually is_ready "$1"
+    done
+}
+
+refuses_to_finalize() {
+    local said
+    ! said=$("$new" upgrade finalize 2>&1) && [[ $said == *"$1"* ]] || fail "finalize said: $said"
+}
+
+has_new_rows() { grep --quiet --recursive --devices=skip 'last ran release' "$TALLYDB_DIR/data" 2>/dev/null; }
 
 is_ready() { "$1" lab status --json | jq --exit-status 'all(.nodes[]; .ready)'; }
 

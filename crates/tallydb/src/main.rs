@@ -35,6 +35,7 @@ mod time_server;
 mod tokens;
 mod torn;
 mod transfers;
+mod upgrade;
 
 use std::process::ExitCode;
 
@@ -133,6 +134,8 @@ enum Command {
     Node(Remote<admin::Nodes>),
     /// Show whether the cluster is well
     Status(Remote<admin::Status>),
+    /// Show the cluster's format, and raise it once every node has been upgraded
+    Upgrade(Remote<upgrade::Upgrade>),
     /// Print a script with which a shell completes these commands
     Completions {
         shell: clap_complete::Shell,
@@ -199,6 +202,7 @@ impl Command {
             Self::Range(remote) => remote.run(),
             Self::Node(remote) => remote.run(),
             Self::Status(remote) => remote.run(),
+            Self::Upgrade(remote) => remote.run(),
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Self::command(), "tallydb", &mut script);

@@ -2,6 +2,7 @@
 
 mod answers;
 mod changes;
+mod format;
 mod leavers;
 mod operators;
 mod rounds;
@@ -13,7 +14,7 @@ use tally_types::{
     ReportResponse, Request, Response, RollCall, Route, Timestamp, Uptime,
 };
 
-use self::operators::Operator;
+use self::{format::FormatRow, operators::Operator};
 use crate::{
     Policy, RegionLimits,
     absences::Absences,
@@ -88,6 +89,7 @@ pub struct DirectoryLeader<C> {
     loader: Loader,
     store: Store,
     ids: Ids,
+    format: FormatRow,
     backoff_until: Uptime,
 
     /// Queries that cannot be answered yet, and when they were asked.
@@ -152,6 +154,7 @@ impl<C: Copy> DirectoryLeader<C> {
             loader: Loader::new(written),
             store: Store::default(),
             ids: Ids::default(),
+            format: FormatRow::default(),
             backoff_until: now,
             queries: Vec::new(),
             orders: Orders::new(),
@@ -230,6 +233,7 @@ impl<C: Copy> DirectoryLeader<C> {
     pub fn tick(&mut self, now: Uptime) {
         self.expire(now);
         self.run_orders(now);
+        self.review_format(now);
         self.release_saved_answers();
         self.review_leavers(now);
         self.judge_nodes(now);
@@ -304,6 +308,7 @@ impl<C: Copy> DirectoryLeader<C> {
             Fact::DoneOrder(done) => self.done_orders.restore(done),
             Fact::Distance(a, b, _) => self.store.remove(Slot::Distance(a, b)),
             Fact::Regions { .. } => self.store.remove(Slot::Regions),
+            Fact::Format(format) => self.format.wanted = Some(format),
             Fact::Lost(node) => self.absences.restore_lost(node),
             Fact::Outage(zone, length) => self.absences.restore_outage(now, zone, length),
             Fact::Member(member) => {

@@ -235,7 +235,7 @@ impl<C> Open<C> {
             Order::Lease { range, to } => {
                 range_table.get(*range).filter(|entry| entry.status.route.leader == Some(*to))
             }
-            Order::Assign(..) => return Some(Ok(Vec::new())),
+            Order::Assign(..) | Order::Finalize(_) => return Some(Ok(Vec::new())),
         };
         match (shown.filter(|entry| entry.reported.is_some()), &self.stage) {
             (Some(entry), _) => Some(Ok(vec![entry.status.route.clone()])),
@@ -325,6 +325,7 @@ fn check<C>(
             None => Err(format!("range: there is no range {range}")),
         },
         Order::Assign(node, _) => duty("node", node).map(|_| None),
+        Order::Finalize(_) => unreachable!("it is answered as it comes"),
     }
 }
 

@@ -11,9 +11,9 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tally_types::{
-    Action, DIRECTORY_PREFIX, DataRequest, Descriptor, Duty, Expect, Failure, Key, Member, NodeId,
-    Op, Position, RangeId, RangeRequest, Refusal, Request, Response, ScanKind, Scanned, Span,
-    TOKENS_KEY, Timestamp, Value, format9, versioned,
+    Action, ClusterFormat, DIRECTORY_PREFIX, DataRequest, Descriptor, Duty, Expect, Failure, Key,
+    Member, NodeId, Op, Position, RangeId, RangeRequest, Refusal, Request, Response, ScanKind,
+    Scanned, Span, TOKENS_KEY, Timestamp, Value, format9, versioned,
 };
 
 use crate::{done_orders::DoneOrder, node_table::DutyHistory};
@@ -37,6 +37,7 @@ pub enum Slot {
     DoneOrder(u64),
     Distance(u16, u16),
     Regions,
+    Format,
 }
 
 impl Slot {
@@ -53,6 +54,7 @@ impl Slot {
             Self::DoneOrder(place) => (b'p', place),
             Self::Distance(a, b) => (b'g', u64::from(a) << 16 | u64::from(b)),
             Self::Regions => (b'f', 0),
+            Self::Format => (b'n', 0),
         };
         Self::key_of(kind, number)
     }
@@ -84,6 +86,7 @@ pub enum Fact {
     Regions {
         is_in_doubt: bool,
     },
+    Format(ClusterFormat),
 }
 
 impl Fact {
@@ -99,6 +102,7 @@ impl Fact {
             Self::DoneOrder(done) => done.slot(),
             Self::Distance(a, b, _) => Slot::Distance(*a, *b),
             Self::Regions { .. } => Slot::Regions,
+            Self::Format(_) => Slot::Format,
         }
     }
 }

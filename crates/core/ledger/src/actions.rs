@@ -269,6 +269,7 @@ fn describe_order(order: &Order) -> (&'static str, String) {
         Order::Lease { range, to } => ("lease", format!("range {range} to node {to}")),
         Order::Assign(node, Duty::Decommission) => ("decommission", format!("node {node}")),
         Order::Assign(node, Duty::Serve) => ("recommission", format!("node {node}")),
+        Order::Finalize(format) => ("finalize_upgrade", format!("format {format}")),
         Order::Merge(range) => ("merge", format!("range {range}")),
     }
 }

@@ -262,7 +262,7 @@ fn admit_directory(request: &DirectoryRequest) -> Result<(), Invalid> {
             admit_limit(*limit, MAX_PAGE).and_then(|()| admit_position(from))
         }
         DirectoryRequest::Ranges { limit, .. } => admit_limit(*limit, MAX_PAGE),
-        DirectoryRequest::Nodes => Ok(()),
+        DirectoryRequest::Nodes | DirectoryRequest::Format => Ok(()),
         DirectoryRequest::Order(Order::Split(position), _) => {
             let start = keys::owner(&position.key).map(|(account, _)| keys::start_of(account));
             require(start.as_ref() == Some(position), "position", "is not the start of an account")
@@ -272,7 +272,7 @@ fn admit_directory(request: &DirectoryRequest) -> Result<(), Invalid> {
         }
         DirectoryRequest::Order(Order::Lease { to, .. }, _) => node("to", to),
         DirectoryRequest::Order(Order::Assign(subject, _), Some(_)) => node("node", subject),
-        DirectoryRequest::Order(Order::Merge(_), _) => Ok(()),
+        DirectoryRequest::Order(Order::Merge(_) | Order::Finalize(_), _) => Ok(()),
         DirectoryRequest::Order(..) => Err(Invalid::new("id", "is needed for a change of duty")),
     }
 }

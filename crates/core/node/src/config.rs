@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tally_directory::Policy;
 use tally_types::{
-    MERGE_LIMIT, Member, NodeId, Setup, TimestampLane,
+    MERGE_LIMIT, Member, NodeFormat, NodeId, Setup, TimestampLane,
     limits::{MAX_LOCK_BYTES, Sizes},
 };
 
@@ -25,6 +25,8 @@ pub struct Config {
     pub member: Member,
     /// What it reports of itself for comparison. The table of regions must list this node's zone.
     pub setup: Arc<Setup>,
+    /// What the process knows of formats. The driver [pins](NodeFormat::to_pin) them.
+    pub format: Arc<NodeFormat>,
     /// The zones of other nodes, as an earlier process last knew them. While one voter is silent, they are
     /// how a range knows that all its voters are in one region, and may move a vote out of it.
     pub known_zones: Vec<(NodeId, u16)>,
@@ -70,6 +72,7 @@ impl Config {
             cluster: String::new(),
             member,
             setup: Arc::default(),
+            format: Arc::default(),
             known_zones: Vec::new(),
             seeds,
             epsilon_limit,

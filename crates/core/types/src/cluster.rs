@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Activity, Descriptor, LaneRequest, LaneResponse, LogPoint, OrderId, Position, RangeId,
-    RangeStatus, Regions, Route, Span, Timestamp, TimestampLane,
+    Activity, ClusterFormat, Descriptor, FormatStatus, LaneRequest, LaneResponse, LogPoint,
+    OrderId, Position, RangeId, RangeStatus, Regions, Route, Span, Timestamp, TimestampLane,
 };
 
 /// Names a node, from 1 to [`NodeId::LIMIT`] - 1. A node keeps its id when its disk is replaced.
@@ -104,6 +104,8 @@ pub struct Health {
     pub suitability: Suitability,
     /// What it was started with.
     pub setup: Arc<Setup>,
+    /// Which formats it knows and uses.
+    pub format: FormatStatus,
 }
 
 /// What a node was started with, as far as that is compared between nodes.
@@ -235,6 +237,8 @@ pub struct ReportResponse {
     pub lane: LaneResponse,
     /// How good a place for leases the node is.
     pub suitability: Suitability,
+    /// `None` until the directory leader has read that row, or first saved it.
+    pub format: Option<ClusterFormat>,
 }
 
 /// The directory leader's question to every leaseholder: which ranges do you still lead, now that
@@ -292,6 +296,8 @@ pub enum DirectoryRequest {
     Nodes,
     /// An operator's order. Answered with `Routes`, once done. A copy of one that has an id changes nothing.
     Order(Order, Option<OrderId>),
+    /// Answered with `Format`.
+    Format,
 }
 
 /// What an operator can ask for. Placement then leaves the range alone for a minute.
@@ -321,4 +327,6 @@ pub enum Order {
     Merge(RangeId),
     /// Have a range start here, in one that a restore has shut. It is not pinned.
     Presplit(Position),
+    /// Raise the active format to this. Answered once it is the [target](ClusterFormat::target).
+    Finalize(u8),
 }

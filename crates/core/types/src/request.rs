@@ -7,10 +7,10 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, CallId, Committed, Contents, Decision, DirectoryRequest, Follow, Followed, Head,
-    History, Interval, Key, NodeId, NodeStatus, Obstacle, Op, Overload, Position, RangeStatus,
-    RankedOp, Record, Refusal, Report, ReportResponse, Reshape, Restore, Route, Row, Span,
-    Timestamp, Transaction, Value, Version, Vote, is_collected, is_index, limits::ITEM_BYTES,
+    Attempt, CallId, ClusterFormat, Committed, Contents, Decision, DirectoryRequest, Follow,
+    Followed, Head, History, Interval, Key, NodeId, NodeStatus, Obstacle, Op, Overload, Position,
+    RangeStatus, RankedOp, Record, Refusal, Report, ReportResponse, Reshape, Restore, Route, Row,
+    Span, Timestamp, Transaction, Value, Version, Vote, is_collected, is_index, limits::ITEM_BYTES,
     testhooks::reached,
 };
 
@@ -543,6 +543,8 @@ pub enum Response {
     /// a record. A router adds whether it has lost another copy, which may have committed, or may yet.
     /// If it has, it gives this in place of a [`Self::Conflict`] too.
     Stopped { at: Option<Box<Obstacle>>, has_lost_copy: bool },
+    /// The cluster's format.
+    Format(ClusterFormat),
 }
 
 /// Why one node did not answer one call. Except for `Interrupted`, the call changed nothing.

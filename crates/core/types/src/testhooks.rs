@@ -4,6 +4,9 @@
 //! Without the `testhooks` feature the hooks compile to nothing. With the feature, their state is
 //! per thread, and no bug is on until a test plants it.
 
+#[cfg(feature = "testhooks")]
+mod variants;
+
 /// A mistake that the protocol code can be told to make.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
@@ -129,6 +132,8 @@ mod hooks {
         collections::BTreeMap,
     };
 
+    pub(crate) use super::variants::check_variants;
+    pub use super::variants::{Variants, allow_only};
     use super::{Bug, Limit};
 
     thread_local! {
@@ -190,6 +195,9 @@ mod hooks {
     /// Notes that a rare path was taken, in builds that count.
     #[inline(always)]
     pub fn reached(_: &'static str) {}
+
+    #[inline(always)]
+    pub(crate) fn check_variants<T: ?Sized>(_: &T) {}
 }
 
 pub use hooks::*;

@@ -15,6 +15,7 @@ use serde::{
 
 pub use self::usual::{append_call, decode_replies, take_usual_call};
 pub(crate) use self::usual::{append_id, append_success, take_usual_success};
+use crate::testhooks::check_variants;
 
 /// Bytes that are not the encoding of the expected type.
 #[derive(Debug, thiserror::Error)]
@@ -42,6 +43,7 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Encodes `value` at the end of `bytes`.
 pub fn append<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
+    check_variants(value);
     postcard::serialize_with_flavor(value, Appender(bytes)).expect("writing to memory cannot fail");
 }
 
@@ -57,6 +59,7 @@ pub fn append_varint(mut number: u64, bytes: &mut Vec<u8>) {
 
 /// How many bytes the encoding of `value` takes.
 pub fn size<T: Serialize + ?Sized>(value: &T) -> usize {
+    check_variants(value);
     postcard::serialize_with_flavor(value, Size::default()).expect("counting cannot fail")
 }
 

@@ -220,6 +220,7 @@ mod tests {
         let (cluster, gaps, base, last_write, history, rows, rows_since, rows_continue) =
             Default::default();
         Manifest {
+            format: tally_types::FORMATS.newest,
             timestamp,
             cluster,
             began,

@@ -176,7 +176,7 @@ fn name(backup: Timestamp, number: u64) -> String {
 
 /// Tasks are in the format of messages. A release with another one begins afresh.
 fn seal(checkpoint: &impl Serialize) -> Vec<u8> {
-    let body = wire::encode(&(FORMATS.writes, checkpoint));
+    let body = wire::encode(&(FORMATS.newest, checkpoint));
     [sha256(&body).as_bytes(), &body].concat()
 }
 
@@ -188,7 +188,7 @@ async fn read<T: DeserializeOwned>(
 ) -> Result<Option<T>> {
     let file = repository.bucket.get(&Path::from(name(backup, number))).await?.unwrap_or_default();
     let Some((hash, body)) = file.split_at_checked(sha256(&[]).len()) else { return Ok(None) };
-    let is_sound = sha256(body).as_bytes() == hash && body.first() == Some(&FORMATS.writes);
+    let is_sound = sha256(body).as_bytes() == hash && body.first() == Some(&FORMATS.newest);
     Ok(if is_sound { wire::decode(&body[1..]).ok() } else { None })
 }
 

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::TryFutureExt;
 use tally_client::{Error as ClusterError, Expected, History, Via, with_retries};
-use tally_types::{COLLECTED_PREFIX, Key, Position, ScanKind, Scanned, Span, Timestamp};
+use tally_types::{COLLECTED_PREFIX, FORMATS, Key, Position, ScanKind, Scanned, Span, Timestamp};
 
 use crate::{
     Error, Result,
@@ -106,7 +106,10 @@ impl Layer<'_> {
         let last_write = holdings.last_write;
         let last_write =
             last_write.map(|(timestamp, key)| LastWrite { timestamp, key: hex::encode(&*key) });
+        // An earlier release can restore it for as long as the cluster can go back to that release.
+        let format = self.scheduler.client.format(Via::RouteBriefly).await;
         Ok(Manifest {
+            format: format.map_or(FORMATS.newest, |format| format.target),
             timestamp: self.at,
             cluster: Some(self.books.cluster.clone()),
             began: self.books.began,

@@ -143,6 +143,8 @@ pub enum Error {
     Damaged { file: String, problem: &'static str },
     #[error("the backup's {0}")]
     Format(UnknownFormat),
+    #[error("the backup is of format {0}; first upgrade this cluster to that, and finalize it")]
+    FormatIsNotActive(u8),
     #[error(
         "the cluster is not empty. Restore into a new one, founded with no `--day-zone`: a backup brings its own"
     )]

@@ -11,6 +11,9 @@ use crate::{
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Manifest {
+    /// Nothing in it is of a newer format. The envelope has this.
+    #[serde(skip)]
+    pub format: u8,
     pub timestamp: Timestamp,
     /// The name of the cluster that it is of. The first backups did not say.
     pub cluster: Option<String>,
@@ -84,7 +87,7 @@ impl Manifest {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        self.encode_as(STORED_FORMATS.writes)
+        self.encode_as(self.format)
     }
 
     /// Tells it from any other. Ranges keep this during a restore, so it must not change with the format.
@@ -108,7 +111,9 @@ impl Manifest {
         }
         let manifest: Self = serde_json::from_str(text).or(Err(damaged("is unreadable")))?;
         let belongs = manifest.timestamp == timestamp && manifest.base < Some(timestamp);
-        belongs.then_some(manifest).ok_or(damaged("is another backup's"))
+        belongs
+            .then_some(Self { format: envelope.format, ..manifest })
+            .ok_or(damaged("is another backup's"))
     }
 }
 
@@ -116,6 +121,7 @@ impl Manifest {
 fn no_flipped_bit_in_a_manifest_goes_unnoticed() {
     let (timestamp, history) = (Timestamp(17), vec![Part::of("17/0".into(), 0, &[])]);
     let manifest = Manifest {
+        format: STORED_FORMATS.newest,
         timestamp,
         cluster: Some("east".into()),
         began: Timestamp(3),

@@ -2,8 +2,10 @@
 
 use std::{cell::RefCell, collections::BTreeSet, time::Instant};
 
-use tally_client::{Client, refuse_before, with_retries};
-use tally_types::{BLANK_FOR, Contents, Gap, MAX_BACKUP_LEAD, NameHash, ScanKind, Timestamp};
+use tally_client::{Client, Via, refuse_before, with_retries};
+use tally_types::{
+    BLANK_FOR, Contents, FORMATS, Gap, MAX_BACKUP_LEAD, NameHash, ScanKind, Timestamp,
+};
 
 use crate::{
     Error, Progress, Repository, Result, Summary, TaskCounts,
@@ -54,6 +56,11 @@ pub async fn restore(
     }
     if at > with_retries(|| client.clock()).await?.latest + MAX_BACKUP_LEAD {
         return Err(Error::FromTheFuture(at));
+    }
+    let format = chain.0.iter().map(|layer| layer.format).fold(FORMATS.oldest, u8::max);
+    if format > FORMATS.oldest && format > with_retries(|| client.format(Via::Route)).await?.active
+    {
+        return Err(Error::FormatIsNotActive(format));
     }
     let mut nodes = Nodes::default();
     nodes.refresh(client).await;

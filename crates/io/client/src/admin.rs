@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, future::try_join, stream};
 use tally_ledger::{AccountId, Error, TransferId, keys};
 use tally_types::{
-    DirectoryRequest, Duty, Map, NodeId, NodeStatus, Order, OrderId, Position, RangeId,
-    RangeRequest, RangeStatus, Request, Response, Span, Timestamp,
+    ClusterFormat, DirectoryRequest, Duty, Map, NodeId, NodeStatus, Order, OrderId, Position,
+    RangeId, RangeRequest, RangeStatus, Request, Response, Span, Timestamp,
 };
 
 use crate::{Client, Cluster, Via, cluster::WINDOW};
@@ -144,6 +144,14 @@ impl<C: Cluster> Client<C> {
     pub async fn nodes(&self) -> Result<Vec<NodeStatus>, Error> {
         match self.call(Request::Directory(DirectoryRequest::Nodes.into())).await? {
             Response::Nodes(nodes) => Ok(nodes),
+            _ => Err(Error::Unintelligible),
+        }
+    }
+
+    /// The cluster's format.
+    pub async fn format(&self, via: Via) -> Result<ClusterFormat, Error> {
+        match self.cluster.call(Request::Directory(DirectoryRequest::Format.into()), via).await? {
+            Response::Format(format) => Ok(format),
             _ => Err(Error::Unintelligible),
         }
     }

@@ -32,7 +32,7 @@ pub struct Bearer(Option<AsciiMetadataValue>);
 
 impl Interceptor for Bearer {
     fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
-        state_format(request.metadata_mut());
+        state_format(request.metadata_mut(), FORMATS.newest);
         if let Some(value) = &self.0 {
             request.metadata_mut().insert("authorization", value.clone());
         }
@@ -40,20 +40,23 @@ impl Interceptor for Bearer {
     }
 }
 
-/// Names the format of the routing service's payloads.
+/// In a request, the newest format that the client knows. In an answer, the format that the node has pinned.
 const FORMAT_HEADER: &str = "tallydb-format";
 
-/// Says which format this end of a routing session writes.
-pub fn state_format(headers: &mut MetadataMap) {
-    headers.insert(FORMAT_HEADER, u16::from(FORMATS.writes).into());
+/// Says which format this end of the routing service goes by.
+pub fn state_format(headers: &mut MetadataMap, format: u8) {
+    headers.insert(FORMAT_HEADER, u16::from(format).into());
 }
 
-/// Refuses the other end unless this one reads what it writes. The first format had no header.
-pub fn check_format(headers: &MetadataMap) -> Result<(), Status> {
-    let format = headers.get(FORMAT_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
-    FORMATS
-        .check(format.unwrap_or(1))
-        .map_err(|error| Status::failed_precondition(error.to_string()))
+/// The format that the other end goes by. The first format had no header.
+pub fn stated_format(headers: &MetadataMap) -> u8 {
+    headers.get(FORMAT_HEADER).and_then(|value| value.to_str().ok()?.parse().ok()).unwrap_or(1)
+}
+
+/// Refuses a node whose format this release does not know.
+pub(crate) fn check_format(headers: &MetadataMap) -> Result<(), Status> {
+    let checked = FORMATS.check(stated_format(headers));
+    checked.map_err(|error| Status::failed_precondition(format!("the cluster's {error}")))
 }
 
 /// Marks a routing session as that of an import.

@@ -1,14 +1,11 @@
 //! The transport of clients outside the cluster: one gRPC stream to each node that they use.
 //!
 //! A client keeps to the cluster that it first reached. To it, a node of another cluster is a node that is
-//! down, until none of its own is left to answer. Then every call fails.
+//! down, until none of its own is left to answer. Then every call fails. The same holds for a node whose format it does not know.
 
 use std::{
     collections::BTreeMap,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -33,13 +30,14 @@ use tonic::{Code, Request, Status, Streaming, metadata::MetadataMap};
 
 use self::proto::{Batch, MembersRequest, routing_client::RoutingClient};
 pub use crate::channel::{
-    Bearer, Channel, QUICK_RESEND, channel, check_address, check_format, state_format, state_node,
+    Bearer, Channel, QUICK_RESEND, channel, check_address, state_format, state_node, stated_format,
     states_import, tune_for_latency,
 };
 use crate::{
     Client, Credentials, Inbox, Settings, Tenant, Transport,
     channel::{
-        CONNECT_TIMEOUT, Trouble, look_up, speaks_tls, state_import, stated_cluster, stated_node,
+        CONNECT_TIMEOUT, Trouble, check_format, look_up, speaks_tls, state_import, stated_cluster,
+        stated_node,
     },
 };
 
@@ -183,8 +181,9 @@ struct Book {
     tenant: OnceLock<Tenant>,
     /// The cluster of the first node that answered.
     cluster: OnceLock<Option<Vec<u8>>>,
-    /// The last time that the nodes were asked, some answered for another cluster, and none for this.
-    is_replaced: AtomicBool,
+    /// Set if, the last time that the nodes were asked, none would serve this client, and some were of another cluster
+    /// or another format.
+    refusal: Mutex<Option<Rejection>>,
     /// Why some node could not be trusted. That says more than the silence of another.
     mismatch: OnceLock<TlsMismatch>,
 }
@@ -206,13 +205,13 @@ impl Book {
         if asked.is_empty() {
             return Err("no address was given".into());
         }
-        let met_other = &AtomicBool::new(false);
+        let refusal = &OnceLock::new();
         let ask = |address: String| async move {
             look_up(&address, self.credentials.as_ref()).await?;
-            timeout(CONNECT_TIMEOUT, self.members(address, met_other)).await?
+            timeout(CONNECT_TIMEOUT, self.members(address, refusal)).await?
         };
         let answer = select_ok(asked.into_iter().map(|address| Box::pin(ask(address)))).await;
-        self.is_replaced.store(met_other.load(Relaxed) && answer.is_err(), Relaxed);
+        *self.refusal.lock() = refusal.get().filter(|_| answer.is_err()).cloned();
         let members = answer?.0?;
         let mut addresses = self.addresses.lock();
         for (id, zone, address) in members {
@@ -256,14 +255,19 @@ impl Book {
     async fn members(
         &self,
         address: String,
-        met_other: &AtomicBool,
+        refusal: &OnceLock<Rejection>,
     ) -> Result<Result<Vec<(NodeId, u16, String)>, Status>, Trouble> {
-        let answer = match self.dial(&address).await?.members(MembersRequest {}).await {
+        let answer = self.dial(&address).await?.members(MembersRequest {}).await;
+        let answer = match answer.and_then(|it| check_format(it.metadata()).map(|()| it)) {
             Err(status) if denial(&status).is_some() => return Ok(Err(status)),
+            Err(status) if status.code() == Code::FailedPrecondition => {
+                _ = refusal.set(Rejection::Invalid(format!("release: {}", status.message())));
+                return Err(status.into());
+            }
             answer => answer?,
         };
         if !self.is_ours(answer.metadata()) {
-            met_other.store(true, Relaxed);
+            _ = refusal.set(Rejection::OtherCluster);
             return Err(OTHER_CLUSTER.into());
         }
         let answer = answer.into_inner();
@@ -325,8 +329,9 @@ impl Link {
     async fn run(self, mut queue: mpsc::Receiver<Vec<Call>>) {
         let mut pause = RECONNECT_PAUSE.0;
         while let Some(calls) = queue.recv().await {
-            if self.book.is_replaced.load(Relaxed) {
-                self.deny(calls, &mut queue, Rejection::OtherCluster);
+            let refusal = self.book.refusal.lock().clone();
+            if let Some(refusal) = refusal {
+                self.deny(calls, &mut queue, refusal);
                 self.book.doubted.notify_one();
                 continue;
             }

@@ -15,10 +15,7 @@ use std::{
 use tally_backup::{Answer, Call, Direction, Host, Job, TASK_BYTES, in_background};
 use tally_client::{
     Client, Cluster, Via,
-    grpc::{
-        check_format,
-        proto::{BackupMessage, backups_server},
-    },
+    grpc::proto::{BackupMessage, backups_server},
 };
 use tally_security::Permission;
 use tally_types::{
@@ -35,6 +32,7 @@ use crate::{
     budget::Budget,
     connections::Connection,
     proto::Problem,
+    upgrade::Upgrade,
 };
 
 /// How often a node reads the newest backup's moment, in case it was not told.
@@ -55,6 +53,7 @@ pub struct Backups {
     free_slots: Semaphore,
     /// The timestamp of the newest complete backup, or zero.
     newest: Arc<AtomicU64>,
+    upgrade: Arc<Upgrade>,
     stop: CancellationToken,
 }
 
@@ -65,6 +64,7 @@ impl Backups {
         gateway: Client,
         budget: Arc<Budget>,
         newest: Arc<AtomicU64>,
+        upgrade: Arc<Upgrade>,
         stop: CancellationToken,
     ) -> Self {
         tokio::spawn(follow_newest(gateway.clone(), newest.clone()));
@@ -78,6 +78,7 @@ impl Backups {
             slots,
             free_slots: Semaphore::new(slots),
             newest,
+            upgrade,
             stop,
         }
     }
@@ -141,7 +142,7 @@ impl backups_server::Backups for Backups {
         &self,
         request: tonic::Request<BackupMessage>,
     ) -> Result<tonic::Response<BackupMessage>, Status> {
-        check_format(request.metadata())?;
+        self.upgrade.admit(request.metadata())?;
         let caller = Caller::of(request.extensions());
         let call: Call = wire::decode(&request.get_ref().payload)
             .map_err(|error| Status::invalid_argument(error.to_string()))?;

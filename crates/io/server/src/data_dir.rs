@@ -50,13 +50,14 @@ use std::{
     io::{self, ErrorKind, Write},
     os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
+    sync::Arc,
     thread,
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
-use tally_types::{Formats, STORED_FORMATS};
+use tally_types::{FIRST_ACTIVE_FORMAT, FORMATS, Formats, NodeFormat, STORED_FORMATS};
 
 pub(crate) use self::{draft::Draft, notes::recall};
 use crate::store::check_formats;
@@ -74,6 +75,7 @@ pub struct DataDir {
     path: PathBuf,
     _lock: File,
     is_guard_cleared: Mutex<bool>,
+    format: Arc<NodeFormat>,
 }
 
 /// What the copy guard says of the store.
@@ -125,10 +127,11 @@ impl DataDir {
             make_private(path)?;
             File::open(path.join(".."))?.sync_all()?;
             let (_lock, is_guard_cleared) = (lock(&path.join("lock"))?, Mutex::new(false));
-            let dir = Self { path: path.to_owned(), _lock, is_guard_cleared };
+            let dir =
+                Self { path: path.to_owned(), _lock, is_guard_cleared, format: Arc::default() };
             dir.refuse_unfinished_plan()?;
             dir.delete_scratch_copy()?;
-            dir.check_identity(&owner(cluster, node), STORED_FORMATS)?;
+            dir.check_identity(&owner(cluster, node), FORMATS)?;
             if !dir.store().try_exists()? {
                 dir.remove(CORRUPT)?;
                 dir.forget_lost_plan()?;
@@ -241,7 +244,7 @@ impl DataDir {
     /// Checks that the data dir belongs to `me` and that this release can use it, and updates the
     /// `identity` file.
     fn check_identity(&self, me: &str, formats: Formats) -> anyhow::Result<()> {
-        let mut mark = FormatMark { holds: formats.writes, ready_for: formats.newest };
+        let mut mark = FormatMark(formats.oldest);
         let (found, copy) = self.identity_files()?;
         let is_mine = |line: &String| FormatMark::parse(line).is_some_and(|(_, owner)| owner == me);
         if let Some(line) = &sound(&found).or_else(|| sound(&copy).filter(is_mine)) {
@@ -249,14 +252,25 @@ impl DataDir {
                 FormatMark::parse(line).with_context(|| format!("it is marked `{line}`"))?;
             old.admit(formats)?;
             ensure!(owner == me, "it is for {owner}; this is {me}");
-            check_formats(&self.store(), old.holds < formats.writes)?;
-            mark.holds = mark.holds.max(old.holds);
+            check_formats(&self.store(), old.0 < formats.oldest)?;
+            mark.0 = mark.0.max(old.0);
         } else if self.store().try_exists()? {
             check_formats(&self.store(), true)?;
             return Ok(self.write(PROPOSED_IDENTITY, &with_checksum(&format!("{mark}, {me}")))?);
         }
         self.write_identity(&format!("{mark}, {me}"))?;
+        self.format.pin(mark.0);
         Ok(self.remove(PROPOSED_IDENTITY)?)
+    }
+
+    /// What the process that uses it knows of formats, beginning with its mark.
+    pub fn format(&self) -> Arc<NodeFormat> {
+        self.format.clone()
+    }
+
+    /// Keeps out, for good, the releases that do not know `format`.
+    pub fn mark_format(&self, format: u8) -> anyhow::Result<()> {
+        Ok(self.write_identity(&format!("{}, {}", FormatMark(format), self.owner()?))?)
     }
 
     /// What `identity` and its copy hold. One that cannot be read is empty, if the other is sound.
@@ -299,34 +313,26 @@ impl DataDir {
     }
 }
 
-/// The disk formats of the releases that have run on a data dir, for the next release to check.
-struct FormatMark {
-    /// The newest format that any of them wrote.
-    holds: u8,
-    /// The newest format that the last release could read.
-    ready_for: u8,
-}
+/// The format that a data dir's node has [pinned](NodeFormat). Only a release that knows it may run there.
+#[derive(Clone, Copy)]
+struct FormatMark(u8);
 
 impl FormatMark {
     /// Parses a mark at the start of a line, and returns the rest of the line too.
     fn parse(line: &str) -> Option<(Self, &str)> {
         let (mark, rest) = line.strip_prefix("format ")?.split_once(", ")?;
-        let (holds, ready_for) = mark.split_once(" and ready for ").unwrap_or((mark, mark));
-        Some((Self { holds: holds.parse().ok()?, ready_for: ready_for.parse().ok()? }, rest))
+        Some((Self(mark.parse().ok()?), rest))
     }
 
-    /// Checks that a release with these formats may run here. A release that skips its predecessor
-    /// could read the disk, but its peers would refuse it, and by then a downgrade would be
-    /// impossible.
-    fn admit(&self, formats: Formats) -> anyhow::Result<()> {
-        formats.check(self.holds)?;
-        // All nodes stop for this step, so there is no peer to refuse it.
-        let is_step_to_13 = formats.writes == 13;
+    /// Checks that a release which runs at these `formats` may run here. One that skips its predecessor could
+    /// read the disk, but its peers would refuse it, and by then there would be no way back.
+    fn admit(self, formats: Formats) -> anyhow::Result<()> {
+        Formats { oldest: STORED_FORMATS.oldest, ..formats }.check(self.0)?;
+        // All nodes stop to leave those formats, so there is no peer to refuse it.
         ensure!(
-            formats.writes <= self.ready_for || is_step_to_13,
-            "the last release here cannot read format {}, which this one writes; run the one \
-             between, or restore a backup into a new cluster",
-            formats.writes
+            self.0 >= formats.oldest || self.0 < FIRST_ACTIVE_FORMAT,
+            "it is at {self}, and this release runs at {formats}; first upgrade to a release \
+             between them, and finalize that"
         );
         Ok(())
     }
@@ -334,10 +340,7 @@ impl FormatMark {
 
 impl fmt::Display for FormatMark {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        match (self.holds, self.ready_for) {
-            (holds, newer) if newer > holds => write!(f, "format {holds} and ready for {newer}"),
-            (holds, _) => write!(f, "format {holds}"),
-        }
+        write!(f, "format {}", self.0)
     }
 }
 
@@ -508,27 +511,27 @@ mod tests {
     fn a_release_opens_its_neighbours_disks_and_leaves_any_other_untouched() {
         let root = used();
         let dir = start(root.path(), "east", 1).unwrap();
-        let (now, me) = (STORED_FORMATS.newest, "cluster \"east\", node 1");
-        let reader = Formats { newest: now + 1, ..STORED_FORMATS };
-        let writer = Formats { writes: now + 1, ..reader };
-        assert!(
-            dir.check_identity(me, writer).unwrap_err().to_string().contains("run the one between")
-        );
-        for release in [STORED_FORMATS, reader, STORED_FORMATS, reader, writer, reader] {
+        let (now, me) = (FORMATS.oldest, "cluster \"east\", node 1");
+        let [old, next, distant] =
+            [(0, 0), (0, 1), (1, 2)].map(|(a, b)| Formats { oldest: now + a, newest: now + b });
+        let refusal = |release| dir.check_identity(me, release).unwrap_err().to_string();
+        assert!(refusal(distant).contains("a release between"));
+        for release in [old, next, old, next] {
             dir.check_identity(me, release).unwrap();
         }
-        let refusal = dir.check_identity(me, STORED_FORMATS).unwrap_err().to_string();
-        assert!(refusal.starts_with(&format!("format {} is too new", now + 1)), "{refusal}");
-        let distant = Formats { writes: now + 2, oldest: now + 2, newest: now + 2 };
-        assert!(dir.check_identity(me, distant).unwrap_err().to_string().contains("too old"));
+        dir.mark_format(now + 1).unwrap();
+        assert!(refusal(old).starts_with(&format!("format {} is too new", now + 1)));
+        for release in [next, distant, next] {
+            dir.check_identity(me, release).unwrap();
+        }
+        assert_eq!(dir.format().pinned(), now + 1);
         assert!(dir.store().join("books").exists());
     }
 
     #[test]
     fn disks_of_formats_9_to_11_are_admitted_and_none_before() {
         for format in 6..=11 {
-            let mark = FormatMark { holds: format, ready_for: format };
-            assert_eq!(mark.admit(STORED_FORMATS).is_ok(), format >= 9);
+            assert_eq!(FormatMark(format).admit(FORMATS).is_ok(), format >= 9);
         }
     }
 

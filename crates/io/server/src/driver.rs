@@ -79,6 +79,7 @@ pub fn node_config(
     node.is_copy = !is_guarded && !config.is_alone;
     node.has_moved = seal.address.is_some_and(|it| it != node.member.peer) && !config.is_alone;
     node.sealed = seal.synced;
+    node.format = dir.format();
     node.known_zones = dir.zones().unwrap_or_default().into_iter().collect();
     // The token is not of such a copy. No other copy is saved by it.
     node.boot_token = boot_token.filter(|_| is_guarded || node.is_copy);

@@ -98,6 +98,7 @@ mod sql;
 mod store;
 mod transit;
 mod unsent;
+mod upgrade;
 
 pub use api::cursors::refusal_of_after;
 pub use cluster_args::{ClusterArgs, ClusterDescription};

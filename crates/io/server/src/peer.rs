@@ -38,7 +38,7 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::{Mutex, RwLock};
 use tally_node::{ClusterId, Frame, Input, RECEIVING_EVERY};
 use tally_security::Identity;
-use tally_types::{Denylist, Map, Member, NodeId, limits::Sizes};
+use tally_types::{Denylist, Map, Member, NodeFormat, NodeId, limits::Sizes};
 use tokio::{
     runtime::Handle,
     sync::{Notify, mpsc},
@@ -81,6 +81,7 @@ pub struct Peers {
     solitude: Mutex<Solitude>,
     unwanted: Notify,
     identity: Option<Identity>,
+    format: Arc<NodeFormat>,
     inbox: Arc<Inbox>,
     sessions: Arc<Sessions>,
     /// Frames have threads of their own, so that no load of calls can starve them.
@@ -104,6 +105,7 @@ impl Peers {
     pub fn new(
         config: &Config,
         identity: Option<Identity>,
+        format: Arc<NodeFormat>,
         inbox: Arc<Inbox>,
         sessions: Arc<Sessions>,
         frame_runtime: Handle,
@@ -118,6 +120,7 @@ impl Peers {
             solitude: Mutex::default(),
             unwanted: Notify::new(),
             identity,
+            format,
             inbox,
             sessions,
             frame_runtime,

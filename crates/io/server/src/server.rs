@@ -43,6 +43,7 @@ use crate::{
     store::DiskHealth,
     transit::Transit,
     unsent::AnswerBudget,
+    upgrade::Upgrade,
 };
 
 /// How long a node that is told to stop tries to transfer its leases.
@@ -107,7 +108,7 @@ impl Server {
         if let Some(address) = config.pg_listen {
             listen_for_sql(address, config.clone(), identity.clone())?;
         }
-        let release = format!("{} {}", crate::release(), tally_types::describe_formats());
+        let release = format!("{} ({})", crate::release(), tally_types::describe_formats());
         let memory_mib = config.memory_mib;
         tracing::info!(cluster = config.cluster, member = ?config.member(), release, memory_mib, "listening");
         Ok(Self { frame_runtime, peer, grpc, http, identity, clock, signals })
@@ -127,6 +128,7 @@ impl Server {
         let peers = Peers::new(
             &config,
             self.identity.clone(),
+            dir.format(),
             inbox.clone(),
             sessions.clone(),
             frames,
@@ -178,6 +180,7 @@ impl Server {
         let other_routes = console::routes(api.clone(), &config).merge(lab_routes);
         let site = http::router(api.clone(), &config, other_routes);
         let http = self.http.serve(site, gate.clone(), stop.clone());
+        let upgrade = Upgrade::new(dir.format());
         let routing = grpc::Routing {
             me: NodeId(config.id),
             cluster: config.cluster.clone(),
@@ -185,12 +188,19 @@ impl Server {
             sessions: sessions.clone(),
             threads: session_threads,
             validator: grpc::WriteValidator::new(gateway.clone()),
+            upgrade: upgrade.clone(),
             stop: stop.clone(),
         };
         let (for_tasks, newest) =
             (start((usize::MAX, usize::MAX)), api.metrics.newest_backup.clone());
-        let backups =
-            Backups::start(&config, for_tasks, budgets.backups.clone(), newest, stop.clone());
+        let backups = Backups::start(
+            &config,
+            for_tasks,
+            budgets.backups.clone(),
+            newest,
+            upgrade.clone(),
+            stop.clone(),
+        );
         let site = grpc::router(api.clone(), &config, routing, backups).await?;
         let grpc = self.grpc.serve(site, gate, stop.clone());
         let mut ports = tokio::spawn(futures::future::join(http, grpc));
@@ -219,6 +229,7 @@ impl Server {
                 true => replaced::exit_for_now(),
                 false => replaced::exit_for_good(&data_dir),
             },
+            Err(error) = upgrade.follow(data_dir.clone()) => return Err(error),
             () = peers.prove_unwanted() => bail!(advice::NEVER_GROWS),
             () = self.signals.next() => tracing::info!("handing leases away"),
         }

@@ -7,6 +7,23 @@ use serde_json::json;
 use crate::{Cluster, send_once, transfer};
 
 #[test]
+fn a_new_cluster_is_at_its_releases_newest_format_and_has_nothing_to_finalize() {
+    let (cluster, newest) = (crate::Cluster::start(3), tally_types::FORMATS.newest);
+    for command in ["upgrade status", "upgrade finalize"] {
+        let standing = crate::eventually(|| {
+            cluster.run(command).ok().filter(|it| it["nodes"][2]["newest_format"] == newest)
+        });
+        assert!(standing["active_format"] == newest && standing["state"] == "final", "{standing}");
+    }
+    let refusal = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client =
+            tally_client::Client::connect([cluster.node(1).grpc.to_string()]).await.unwrap();
+        client.order(tally_types::Order::Finalize(newest + 1), None).await.unwrap_err()
+    });
+    assert!(refusal.to_string().contains("does not know format"), "{refusal}");
+}
+
+#[test]
 fn a_statement_shows_any_metadata_as_it_was_sent_on_one_line() {
     let cluster = Cluster::start(1);
     let deep = "[".repeat(100) + &"]".repeat(100);

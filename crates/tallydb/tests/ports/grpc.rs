@@ -162,16 +162,19 @@ async fn a_routing_client_cannot_mint_money_or_hurt_the_node() {
 #[tokio::test]
 async fn a_client_or_a_peer_of_a_distant_release_is_told_so() {
     let cluster = Cluster::start(1);
-    let mut request = tonic::Request::new(stream::empty::<Batch>());
-    request.metadata_mut().insert("tallydb-format", 99.into());
-    let refusal = RoutingClient::new(connect(&cluster).await).session(request).await.unwrap_err();
-    assert_eq!(refusal.code(), Code::FailedPrecondition);
-    assert!(refusal.message().starts_with("format 99 is too new"), "{refusal}");
+    for (format, words) in [(99, "format 99 is too new"), (12, "format 12 is too old")] {
+        let mut request = tonic::Request::new(stream::empty::<Batch>());
+        request.metadata_mut().insert("tallydb-format", format.into());
+        let refusal =
+            RoutingClient::new(connect(&cluster).await).session(request).await.unwrap_err();
+        assert_eq!(refusal.code(), Code::FailedPrecondition);
+        assert!(refusal.message().starts_with(words), "{refusal}");
+    }
 
     let (mut peer, mut opening) = (TcpStream::connect(cluster.node(1).peer).unwrap(), [0; 8]);
     peer.write_all(b"tallydb\x63 and a hello that cannot be read").unwrap();
     peer.read_exact(&mut opening).unwrap();
-    assert_eq!(opening[7], tally_types::FORMATS.writes);
+    assert_eq!(opening[7], tally_types::FORMATS.newest);
 }
 
 #[tokio::test]

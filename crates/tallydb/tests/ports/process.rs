@@ -33,7 +33,7 @@ impl Cluster {
 fn garbage_on_any_port_closes_only_its_connection() {
     let cluster = Cluster::start(1);
     let node = cluster.node(1);
-    let hello = [&b"tallydb"[..], &[tally_types::FORMATS.writes, 0x20, 0, 0, 0]].concat();
+    let hello = [&b"tallydb"[..], &[tally_types::FORMATS.newest, 0x20, 0, 0, 0]].concat();
     let openings: [&[u8]; 6] = [
         b"",
         &hello[..8],

@@ -56,7 +56,7 @@ impl Connection {
 
     fn request<T>(&self, message: T) -> tonic::Request<T> {
         let mut request = tonic::Request::new(message);
-        state_format(request.metadata_mut());
+        state_format(request.metadata_mut(), tally_types::FORMATS.newest);
         if self.token != NO_TOKEN {
             let bearer = format!("Bearer {}", self.token).parse().unwrap();
             request.metadata_mut().insert("authorization", bearer);

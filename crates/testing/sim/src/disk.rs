@@ -25,6 +25,8 @@ pub struct Disk {
     pub(crate) boot_token: Option<BootToken>,
     /// Whether any block was ever damaged on purpose. If not, an error is the engine's own fault.
     pub(crate) was_damaged: bool,
+    /// The format that it is marked with, or zero.
+    pub(crate) format: u8,
     pub(crate) denylist: Denylist,
     pub(crate) zones: Vec<(NodeId, u16)>,
     pub(crate) log: Arc<SimLog>,

@@ -49,6 +49,7 @@ mod disk;
 mod event_queue;
 mod executor;
 mod feed;
+pub mod formats;
 mod general;
 mod indexes;
 mod invariants;

@@ -60,6 +60,11 @@ struct Args {
     // run, with more nodes. Turn it on after a change to what a node needs from the directory.
     #[arg(long)]
     cold_starts: bool,
+    /// Also upgrades the nodes one by one, and checks that nothing newer is encoded until the format is raised
+    // Gains the check of journal/active-format.md. Off because it gives each seed another run, and
+    // needs current specimens. Turn it on after a change that adds a variant in a new format.
+    #[arg(long)]
+    upgrade: bool,
     /// Gives most of users' keys values that are too large for a leaseholder to keep in memory
     // Gains the path on which a leaseholder drops a value, which 293 of 300 seeds took. Off because
     // it gives each seed another run; its cost was not measured. Turn it on after a change to
@@ -114,6 +119,9 @@ impl Args {
         }
         if self.cold_starts {
             plan = plan.with_cold_starts();
+        }
+        if self.upgrade {
+            plan = plan.with_upgrade();
         }
         if self.archive {
             plan = plan.with_archive();

@@ -7,11 +7,11 @@ use std::{
 };
 
 use tally_checker::Counts;
-use tally_types::testhooks::{self, Bug, Limit};
+use tally_types::testhooks::{self, Bug, Limit, Variants};
 
 use crate::{
-    Fault, Layout, Rng, Trace, Workload, World, feed, general::GeneralTransactions, indexes, ms,
-    nemesis::Nemesis, scans,
+    Fault, Layout, Rng, Trace, Workload, World, feed, formats, general::GeneralTransactions,
+    indexes, ms, nemesis::Nemesis, scans,
 };
 
 /// Half of all runs have these limits, so that a few holds on an account need an index, reads revoke votes, and rows are preloaded.
@@ -44,6 +44,8 @@ pub struct Plan {
     pub length: Duration,
     /// A mistake for the nodes to make. Then only what clients saw is checked.
     pub bug: Option<Bug>,
+    /// If the cluster is upgraded, the only variants that may be encoded until that is finalized.
+    pub old_variants: Option<Variants>,
     /// How much to print.
     pub trace: Trace,
     rng: Rng,
@@ -80,6 +82,7 @@ impl Plan {
             transactors: Rng::new(!seed).pick(&[0, 0, 2, 6]),
             padding: 0,
             bug: None,
+            old_variants: None,
             trace: Trace::Off,
             rng,
             scanner: scanner.chance(0.5).then_some(scanner),
@@ -112,6 +115,13 @@ impl Plan {
             self.layout.limits.timestamp_lanes.max(4 * self.layout.voters);
         self.faults.retain(|fault| !Fault::LIES.contains(fault));
         self.faults.extend([Fault::ColdStart].repeat(self.faults.len().div_ceil(2)));
+        self
+    }
+
+    /// The same plan, but the cluster is upgraded node by node, and its format raised in mid-run.
+    pub fn with_upgrade(mut self) -> Self {
+        self.old_variants = Some(formats::old_variants());
+        self.faults.extend([Fault::Upgrade].repeat(self.faults.len()));
         self
     }
 
@@ -166,6 +176,7 @@ impl Plan {
         testhooks::plant(self.bug);
         testhooks::set_limits(if self.rng.clone().chance(0.5) { SMALL_LIMITS } else { &[] });
         testhooks::take_reached();
+        testhooks::allow_only(self.old_variants.clone());
         let mut rng = self.rng.clone();
         let mut world = World::new(&self.layout, rng.fork());
         (world.trace, world.invariants.disabled) = (self.trace, self.bug.is_some());
@@ -176,6 +187,7 @@ impl Plan {
         });
         testhooks::plant(None);
         testhooks::set_limits(&[]);
+        testhooks::allow_only(None);
         Outcome { verdict, fingerprint: world.fingerprint(), reached: testhooks::take_reached() }
     }
 
@@ -212,6 +224,9 @@ impl Plan {
         }
         if let Some(general) = general {
             general.verify(world);
+        }
+        if self.old_variants.is_some() {
+            world.finish_upgrade();
         }
         let counts = world.verify();
         let were_honest = world.history.borrow().lies.is_none();

@@ -60,6 +60,7 @@ mod tenants;
 mod tied_holds;
 mod transactions;
 mod unique_timestamps;
+mod upgrades;
 mod warm_rows;
 
 use std::{fs, path::Path};

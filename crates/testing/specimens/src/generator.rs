@@ -14,14 +14,14 @@ use serde::de::{
     value::{Error, U32Deserializer},
 };
 
-/// Values of `T` that between them have every variant of every enum in it.
-pub fn values<T: DeserializeOwned>() -> Vec<T> {
+/// Values of `T` that between them have every variant of every enum in it, and the names of those variants.
+pub fn values<T: DeserializeOwned>() -> (Vec<T>, BTreeSet<String>) {
     let (mut generator, mut values) = (Generator::default(), Vec::new());
     while generator.leads_somewhere_new(ROOT, &mut BTreeSet::new()) {
         let value = generator.enter(ROOT.into(), |generator| T::deserialize(generator));
         values.push(value.unwrap_or_else(|error| panic!("{}: {error}", type_name::<T>())));
     }
-    values
+    (values, generator.variants)
 }
 
 const ROOT: &str = "";
@@ -36,6 +36,8 @@ struct Generator {
     /// The type that the present value is in, and its place there.
     owner: String,
     field: String,
+    /// Each as `Enum::Variant`.
+    variants: BTreeSet<String>,
 }
 
 impl Generator {
@@ -183,10 +185,11 @@ impl<'de> de::Deserializer<'de> for &mut Generator {
 
     fn deserialize_enum<V: Visitor<'de>>(
         self,
-        _: &str,
+        of: &str,
         variants: &[&str],
         visitor: V,
     ) -> Result<V::Value, Error> {
+        self.variants.extend(variants.iter().map(|variant| format!("{of}::{variant}")));
         let name = |variant| format!("{}::{variant}", type_name::<V::Value>());
         let branches: Vec<_> = variants.iter().map(name).collect();
         let index = self.choose(&branches).unwrap_or(0);

@@ -11,6 +11,7 @@
 //! 0302020f9b039e0501
 //! ```
 //!
+//! The names of the type's variants are pinned too, so that the simulator can tell a later format's from them.
 //! With `REFRESH_SPECIMENS` set, the files of formats that are still unreleased are written anew.
 //!
 //! Left out: what is encoded by hand, such as pages, locks and memos. The fixtures hold those.
@@ -28,8 +29,8 @@ const RELEASED_SENT: u8 = 12;
 
 /// Pins a type that travels between nodes, or to routing clients.
 pub fn sent<T: Serialize + DeserializeOwned>(name: &str) {
-    let file = path(&format!("sent-{}", FORMATS.writes), name);
-    compare(file, &specimens::<T>(), FORMATS.writes > RELEASED_SENT);
+    let file = path(&format!("sent-{}", FORMATS.newest), name);
+    compare(file, &specimens::<T>(name), FORMATS.newest > RELEASED_SENT);
 }
 
 /// Pins a stored type that is newer than format 9. What later releases stored of it must still mean the
@@ -40,7 +41,7 @@ pub fn newly_stored<T: Serialize + DeserializeOwned>(name: &str) {
             read_released::<T>(format, name);
         }
     }
-    compare_stored("stored", name, &specimens::<T>());
+    compare_stored("stored", name, &specimens::<T>(name));
 }
 
 /// Pins a stored type that has no conversion. What format 9 stored must still mean the same, so the type
@@ -72,12 +73,21 @@ where
 }
 
 fn compare_stored(kind: &str, name: &str, text: &str) {
-    let file = path(&format!("{kind}-{}", STORED_FORMATS.writes), name);
-    compare(file, text, STORED_FORMATS.writes > RELEASED_STORED);
+    let file = path(&format!("{kind}-{}", STORED_FORMATS.newest), name);
+    compare(file, text, STORED_FORMATS.newest > RELEASED_STORED);
 }
 
-fn specimens<T: Serialize + DeserializeOwned>() -> String {
-    generator::values::<T>().iter().map(specimen).collect()
+/// Pins the type's variants, if it has any, and returns its specimens.
+fn specimens<T: Serialize + DeserializeOwned>(name: &str) -> String {
+    let (values, variants) = generator::values::<T>();
+    if !variants.is_empty() {
+        compare_stored(
+            "variants",
+            name,
+            &String::from_iter(variants.into_iter().map(|it| it + "\n")),
+        );
+    }
+    values.iter().map(specimen).collect()
 }
 
 fn specimen(value: &impl Serialize) -> String {

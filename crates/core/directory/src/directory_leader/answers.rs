@@ -97,6 +97,7 @@ impl<C: Copy> DirectoryLeader<C> {
             routes: routes.map(|entry| entry.status.route.clone()).collect(),
             stamped: if has_a_past { self.highest_logged } else { Timestamp::ZERO },
             suitability,
+            format: self.format.saved,
             ..report_response
         })
     }
@@ -136,6 +137,7 @@ impl<C: Copy> DirectoryLeader<C> {
             DirectoryRequest::Lookup { from, limit } => {
                 self.range_table.routes(from, *limit as usize).map(Response::Routes)
             }
+            DirectoryRequest::Format => self.format.saved.map(Response::Format),
             _ if !self.is_informed(now) => None,
             DirectoryRequest::Nodes => Some(Response::Nodes(self.nodes(now))),
             // Between the reports of a split's two halves, the list would have a hole in it.

@@ -3,7 +3,7 @@
 use tally_types::{Order, OrderId, Overload, Rejection, Response, Uptime};
 
 use super::DirectoryLeader;
-use crate::store::Fact;
+use crate::store::{Fact, Slot};
 
 /// How many callers may wait for the rows to be read, or written.
 const MAX_AWAITING_ROWS: usize = 16_384;
@@ -29,6 +29,15 @@ impl<C: Copy> DirectoryLeader<C> {
         }
         if !self.loader.is_done() {
             return self.early_orders.push((caller, order, id));
+        }
+        // A format never falls, so this needs no id.
+        if let Order::Finalize(format) = order {
+            return match self.finalize(now, format) {
+                Ok(()) => {
+                    self.unsaved_answers.push((Slot::Format, caller, Response::Routes(Vec::new())))
+                }
+                Err(rejection) => self.replies.push((caller, Err(rejection))),
+            };
         }
         let named =
             id.take_if(|_| !matches!(order, Order::Assign(..))).map(|id| (id, order.clone()));

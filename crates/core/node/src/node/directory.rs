@@ -67,6 +67,7 @@ impl Node {
                 peers: self.monitor.peer_timer.timings(),
                 suitability: self.host.suitability,
                 setup: self.config.setup.clone(),
+                format: self.config.format.status(),
             },
             leases,
             edition,
@@ -102,6 +103,7 @@ impl Node {
         self.reporter.reached_cluster = self.host.uptime;
         self.reporter.members_digest = response.members_digest;
         self.rounds.hear_roll_call(response.roll_call);
+        response.format.into_iter().for_each(|format| self.config.format.hear(format));
         if let Some(grant) = self.guard.hear_of_lanes(response.lane) {
             self.with_each(Replica::take_tenure_back);
             self.guard.enter_lane(grant, &mut self.host);

@@ -1,13 +1,19 @@
 //! The gRPC transport, over real sockets.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU8, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use futures::{StreamExt, future::join_all, stream::BoxStream};
 use tally_client::{
     grpc::proto::{routing_server::*, *},
     *,
 };
-use tally_types::{DataRequest, Key, wire};
+use tally_types::{DataRequest, FORMATS, Key, wire};
 use tokio::{
     io::copy_bidirectional,
     net::{TcpListener, TcpStream},
@@ -20,9 +26,10 @@ use crate::{nodes::Nodes, pool::server_of};
 type Answer<T> = Result<Response<T>, tonic::Status>;
 
 /// Where node 1 listens at present.
-type Leader = std::sync::Arc<parking_lot::Mutex<String>>;
+type Leader = Arc<parking_lot::Mutex<String>>;
 
-struct Service(NodeId, Nodes, Leader);
+/// The last field is its format.
+struct Service(NodeId, Nodes, Leader, Arc<AtomicU8>);
 
 #[tonic::async_trait]
 impl Routing for Service {
@@ -30,12 +37,16 @@ impl Routing for Service {
 
     async fn session(&self, calls: Request<Streaming<Batch>>) -> Answer<Self::SessionStream> {
         let (node, nodes) = (self.0, self.1.clone());
+        let (format, at_first) = (self.3.clone(), self.3.load(SeqCst));
         let mut response =
             Response::<Self::SessionStream>::new(Box::pin(calls.into_inner().map(move |batch| {
+                if format.load(SeqCst) != at_first {
+                    return Err(tonic::Status::unavailable("it has restarted"));
+                }
                 let replies = nodes.answer(node, wire::decode(&batch?.payload).unwrap());
                 Ok(Batch { payload: wire::encode(&replies).into() })
             })));
-        tally_client::grpc::state_format(response.metadata_mut());
+        tally_client::grpc::state_format(response.metadata_mut(), at_first);
         tally_client::grpc::state_node(response.metadata_mut(), node, "test");
         Ok(response)
     }
@@ -44,6 +55,7 @@ impl Routing for Service {
         let members = vec![MemberAddress { id: 1, zone: 1, grpc: self.2.lock().clone() }];
         let mut response =
             Response::new(MembersResponse { accounts: None, node: self.0.0.into(), members });
+        tally_client::grpc::state_format(response.metadata_mut(), self.3.load(SeqCst));
         tally_client::grpc::state_node(response.metadata_mut(), self.0, "test");
         Ok(response)
     }
@@ -51,14 +63,18 @@ impl Routing for Service {
 
 /// Starts a node on a runtime of its own, so that dropping the runtime is like killing it.
 fn serve(node: u16, nodes: &Nodes, leader: &Leader) -> (Runtime, String) {
+    serve_as(Service(NodeId(node), nodes.clone(), leader.clone(), Arc::new(FORMATS.newest.into())))
+}
+
+fn serve_as(service: Service) -> (Runtime, String) {
     let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
     let incoming =
         runtime.block_on(async { TcpIncoming::bind(([127, 0, 0, 1], 0).into()) }).unwrap();
     let address = incoming.local_addr().unwrap().to_string();
-    if node == 1 {
-        leader.lock().clone_from(&address);
+    if service.0 == NodeId(1) {
+        service.2.lock().clone_from(&address);
     }
-    let service = RoutingServer::new(Service(NodeId(node), nodes.clone(), leader.clone()));
+    let service = RoutingServer::new(service);
     runtime.spawn(tonic::transport::Server::builder().serve_with_incoming(service, incoming));
     (runtime, address)
 }
@@ -78,6 +94,20 @@ fn one_address_leads_to_a_node_even_after_it_restarts_elsewhere() {
     drop(first_life);
     let _second_life = serve(1, &nodes, &leader);
     assert_eq!(runtime.block_on(server_of(&client, 7)), Ok(1));
+}
+
+/// This is what ends a `backup --follow` that an upgrade has left behind.
+#[test]
+fn calls_fail_for_good_once_no_node_is_of_a_format_that_the_client_knows() {
+    let (runtime, format) = (Runtime::new().unwrap(), Arc::new(AtomicU8::new(FORMATS.newest)));
+    let (_node, address) =
+        serve_as(Service(NodeId(1), Nodes::new(), Leader::default(), format.clone()));
+    let client = connect(&runtime, &address);
+    assert_eq!(runtime.block_on(server_of(&client, 7)), Ok(1));
+
+    format.fetch_add(1, SeqCst);
+    let error = runtime.block_on(client.balance(AccountId(7), When::Now)).unwrap_err();
+    assert!(!error.is_passing() && error.to_string().contains("too new"), "{error}");
 }
 
 /// One address that leads to `first`, and from then on to `rest`.

@@ -196,7 +196,8 @@ pub fn of_request(request: &Request) -> Permission {
         Request::Directory(request) => match **request {
             DirectoryRequest::Lookup { .. }
             | DirectoryRequest::Ranges { .. }
-            | DirectoryRequest::Nodes => Observe,
+            | DirectoryRequest::Nodes
+            | DirectoryRequest::Format => Observe,
             DirectoryRequest::Order(..) => Administer,
         },
         Request::Ping | Request::Name => Observe,

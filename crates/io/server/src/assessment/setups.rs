@@ -45,7 +45,12 @@ pub fn disagreements(nodes: &[NodeStatus]) -> Vec<String> {
 pub fn notes(nodes: &[NodeStatus]) -> Vec<String> {
     let releases = split_by(nodes, |setup| setup.release.clone());
     let releases = releases.map(|sides| format!("Nodes run different releases: {sides}."));
-    releases.into_iter().chain(doubts_of_regions(nodes)).collect()
+    let is_pending = |(_, it): (_, &Health)| it.format.pinned < it.format.newest;
+    let pending = (reports(nodes).next().is_some() && reports(nodes).all(is_pending)).then(|| {
+        "The upgrade is not finalized, so you can still go back. See `tallydb upgrade status`."
+            .into()
+    });
+    releases.into_iter().chain(pending).chain(doubts_of_regions(nodes)).collect()
 }
 
 /// The pairs of zones whose round trips fit the table of regions worst. A slow link looks like distance, and

@@ -37,7 +37,8 @@ impl DataDir {
     pub fn scratch_copy(&self) -> io::Result<Self> {
         self.delete_scratch_copy()?;
         let (path, _lock) = (self.path.join(FOLDER), self._lock.try_clone()?);
-        let scratch = Self { path, _lock, is_guard_cleared: false.into() };
+        let scratch =
+            Self { path, _lock, is_guard_cleared: false.into(), format: Default::default() };
         copy_folder(&self.store(), &scratch.store()).map(|()| scratch)
     }
 

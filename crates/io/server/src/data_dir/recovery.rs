@@ -12,7 +12,7 @@ use rustix::{io::Errno, process::geteuid};
 use tally_node::ClusterId;
 use tally_recovery::Basis;
 use tally_storage::Inheritance;
-use tally_types::{Member, STORED_FORMATS, wire};
+use tally_types::{FORMATS, Member, wire};
 
 use super::{
     DataDir, FormatMark, Seal, await_lock, fingerprint, lock, owner, read, sound, with_checksum,
@@ -49,7 +49,12 @@ impl DataDir {
         let is_corrupt = path.join("corrupt").try_exists()?;
         ensure!(!is_corrupt, "its store is marked as corrupt, so name this node in --lost");
         let _lock = lock(&path.join("lock")).context("stop the node first")?;
-        Ok(Self { path: path.to_owned(), _lock, is_guard_cleared: false.into() })
+        Ok(Self {
+            path: path.to_owned(),
+            _lock,
+            is_guard_cleared: false.into(),
+            format: Default::default(),
+        })
     }
 
     /// Whether it belongs to this node of this cluster. Fails if this release cannot use it.
@@ -64,7 +69,7 @@ impl DataDir {
 
     /// Whether only releases with an older format have written here.
     pub fn is_of_older_format(&self) -> anyhow::Result<bool> {
-        Ok(self.identity()?.0.holds < STORED_FORMATS.writes)
+        Ok(self.identity()?.0.0 < FORMATS.oldest)
     }
 
     fn identity(&self) -> anyhow::Result<(FormatMark, String)> {
@@ -74,7 +79,7 @@ impl DataDir {
             .context("both `identity` files are damaged, so name this node in --lost")?;
         let (mark, owner) =
             FormatMark::parse(&line).with_context(|| format!("it is marked `{line}`"))?;
-        mark.admit(STORED_FORMATS)?;
+        mark.admit(FORMATS)?;
         Ok((mark, owner.into()))
     }
 
@@ -126,7 +131,7 @@ impl DataDir {
     }
 
     fn give_to(&self, owner: &str) -> io::Result<()> {
-        let mark = FormatMark { holds: STORED_FORMATS.writes, ready_for: STORED_FORMATS.newest };
+        let mark = FormatMark(FORMATS.newest);
         self.write_identity(&format!("{mark}, {owner}"))
     }
 

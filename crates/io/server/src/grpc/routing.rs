@@ -7,7 +7,7 @@ use futures::{StreamExt, stream, stream::BoxStream};
 use tally_client::grpc::proto::{
     Batch, MemberAddress, MembersRequest, MembersResponse, routing_server,
 };
-use tally_client::grpc::{check_format, state_format, state_node, states_import};
+use tally_client::grpc::{state_format, state_node, states_import};
 use tally_ledger::Access;
 use tally_security::Permission;
 use tally_types::{
@@ -30,6 +30,7 @@ use crate::{
     session_threads::SessionThreads,
     sessions::{Calls, Sessions},
     unsent::Stay,
+    upgrade::Upgrade,
 };
 
 /// Calls are decoded this many at a time, since each takes far more room than its encoding.
@@ -44,6 +45,7 @@ pub struct Routing {
     pub sessions: Arc<Sessions>,
     pub threads: Arc<SessionThreads>,
     pub validator: WriteValidator,
+    pub upgrade: Arc<Upgrade>,
     /// Ends every session.
     pub stop: CancellationToken,
 }
@@ -56,7 +58,7 @@ impl routing_server::Routing for Routing {
         &self,
         request: Request<Streaming<Batch>>,
     ) -> Result<Response<Self::SessionStream>, Status> {
-        check_format(request.metadata())?;
+        let format = self.upgrade.open_session(request.metadata())?;
         let owner = request.extensions().get::<Grant>().map(|grant| grant.holder.name.clone());
         let connection = request.extensions().get::<Arc<Connection>>().expect("the port adds it");
         let connection = connection.clone();
@@ -82,6 +84,7 @@ impl routing_server::Routing for Routing {
                 tokio::select! {
                     biased;
                     problem = Grant::lapse(grant.as_ref()) => Err(problem.into()),
+                    refusal = format.outdated() => Err(refusal),
                     ending = receive(batches, &calls, &guard, &validator) => ending,
                 }
             };
@@ -102,7 +105,7 @@ impl routing_server::Routing for Routing {
         let error = stream::once(receiver).filter_map(async |ending| ending.ok()?.map(Err));
         let mut response = Response::new(error.boxed());
         set_replies_aside(response.extensions_mut(), replies);
-        state_format(response.metadata_mut());
+        state_format(response.metadata_mut(), self.upgrade.pinned());
         state_node(response.metadata_mut(), self.me, &self.cluster);
         Ok(response)
     }
@@ -111,7 +114,7 @@ impl routing_server::Routing for Routing {
         &self,
         request: Request<MembersRequest>,
     ) -> Result<Response<MembersResponse>, Status> {
-        check_format(request.metadata())?;
+        self.upgrade.admit(request.metadata())?;
         let members = self.peers.members().into_iter().map(|member| MemberAddress {
             id: member.id.0.into(),
             zone: member.zone.into(),
@@ -121,6 +124,7 @@ impl routing_server::Routing for Routing {
         let members =
             MembersResponse { node: self.me.0.into(), members: members.collect(), accounts };
         let mut response = Response::new(members);
+        state_format(response.metadata_mut(), self.upgrade.pinned());
         state_node(response.metadata_mut(), self.me, &self.cluster);
         Ok(response)
     }

@@ -1,6 +1,6 @@
 //! Bytes on a peer connection.
 //!
-//! Each side opens with [`MAGIC`], the format that it writes and a [`Hello`]. Every message, the
+//! Each side opens with [`MAGIC`], the format that it has [pinned](tally_types::NodeFormat) and a [`Hello`]. Every message, the
 //! hello too, is a length and a CRC-32, both little-endian `u32`, and then its
 //! [`wire`] encoding.
 
@@ -61,8 +61,8 @@ pub enum Purpose {
 }
 
 impl Hello {
-    pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = [&MAGIC[..], &[FORMATS.writes]].concat();
+    pub fn encode(&self, format: u8) -> Vec<u8> {
+        let mut bytes = [&MAGIC[..], &[format]].concat();
         append(self, &mut bytes).expect("a hello is small");
         bytes
     }

@@ -105,7 +105,7 @@ impl Peers {
     }
 
     async fn greet(&self, socket: &mut Link, hello: Hello) -> io::Result<()> {
-        socket.write_all(&hello.encode()).await?;
+        socket.write_all(&hello.encode(self.format.pinned())).await?;
         socket.flush().await
     }
 

@@ -38,8 +38,15 @@ impl TestNode {
         };
         let inbox = Arc::new(Inbox::new());
         let sessions = Sessions::new(inbox.clone(), crate::budget::Budget::new(usize::MAX));
-        let peers =
-            Peers::new(&config, identity, inbox, sessions, Handle::current(), Handle::current());
+        let peers = Peers::new(
+            &config,
+            identity,
+            Arc::default(),
+            inbox,
+            sessions,
+            Handle::current(),
+            Handle::current(),
+        );
         tokio::spawn(peers.clone().listen(listener));
         Self { peers, seed: Seed { id: NodeId(id), address: config.peer_listen.to_string() } }
     }
@@ -167,7 +174,7 @@ async fn the_wrong_cluster_or_node_is_refused_at_both_ends() {
 
     // One that carries on regardless.
     let mut socket = TcpStream::connect(&east.seed.address).await.unwrap();
-    let mut bytes = west.peers.hello(Purpose::Calls).encode();
+    let mut bytes = west.peers.hello(Purpose::Calls).encode(tally_types::FORMATS.oldest);
     codec::append(&vec![Call::new(CallId(2), Request::Ping)], &mut bytes).unwrap();
     socket.write_all(&bytes).await.unwrap();
     let _ = tokio::io::copy(&mut socket, &mut tokio::io::sink()).await;
@@ -346,7 +353,9 @@ async fn only_a_nodes_own_certificate_opens_a_secure_peer_port() {
     let socket = TcpStream::connect(&one.seed.address).await.unwrap();
     let client = TlsConnector::from(Arc::new(client.with_no_client_auth()));
     let mut socket = client.connect(node(1).name(), socket).await.unwrap();
-    let _ = socket.write_all(&two.peers.hello(Purpose::Calls).encode()).await;
+    let _ = socket
+        .write_all(&two.peers.hello(Purpose::Calls).encode(tally_types::FORMATS.oldest))
+        .await;
     assert!(Hello::read(&mut socket).await.is_err());
 
     two.call(&one, &[2]).await.unwrap();

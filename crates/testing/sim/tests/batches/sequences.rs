@@ -102,8 +102,12 @@ fn a_sequence_among_other_payments_is_paid_once_whichever_node_dies_and_whenever
 /// Carol's node leaves an intent in doubt between two of the turns, and then Bob's dies.
 #[test]
 fn a_successor_settles_only_the_turns_that_are_left() {
-    (10..34).for_each(|half_ms| pay_wages_through_failures(1000, ms(half_ms) / 2, &[4, 3]));
-    assert!(testhooks::was_reached("turn settled before"));
+    let fail_after = |delay| pay_wages_through_failures(1000, delay, &[4, 3]);
+    (10..34).for_each(|half_ms| fail_after(ms(half_ms) / 2));
+    // Only a few moments stage it, and jitter decides which.
+    let is_staged = || testhooks::was_reached("turn settled before");
+    (100..340).take_while(|_| !is_staged()).for_each(|step| fail_after(ms(step) / 20));
+    assert!(is_staged());
 }
 
 /// Gives the first answer late, and as from a router that has lost another copy, or not.
