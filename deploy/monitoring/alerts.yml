@@ -232,6 +232,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "No node hears from the time server {{ $labels.source }}."
+      - alert: TallyDBTokenExpiring
+        expr: min by (job) (tallydb_token_left_seconds) < 3 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "A token expires within three days."
       - alert: TallyDBCertificateExpiring
         expr: tallydb_certificate_left_seconds < 30 * 86400
         labels: {severity: ticket}

@@ -452,6 +452,19 @@ tests:
           - exp_labels: {severity: ticket, job: tallydb, source: t1}
             exp_annotations: {summary: "No node hears from the time server t1."}
 
+  - name: a token has four days left, and then two
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_token_left_seconds{job="tallydb", instance="a"}', values: 345600x4 172800x4}
+    alert_rule_test:
+      - alertname: TallyDBTokenExpiring
+        eval_time: 2m
+      - alertname: TallyDBTokenExpiring
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tallydb}
+            exp_annotations: {summary: "A token expires within three days."}
+
   - name: b has two months
     interval: 1m
     input_series:

@@ -23,6 +23,8 @@ const FILES: &[&str] = &[
 const STREAM_FILE: &str = "tallydb/v1/stream.proto";
 /// Each kind of change has few of this message's fields, and its JSON has only those.
 const SPARSE_MESSAGE: &str = "Change";
+/// Most tokens have no end, and their JSON then has no field for one.
+const TOKEN_MESSAGES: [&str; 2] = ["CreatedToken", "TokenHolder"];
 /// The optional numbers and flags that JSON leaves out when they are absent.
 const LEFT_OUT: &[&str] = &["payer", "account", "amount", "adjusted_at", "force", "up_to"];
 /// The fields that only gRPC has.
@@ -86,7 +88,9 @@ fn describe(mut builder: Builder, message: &DescriptorProto) -> Builder {
         let attributes = match (message.name(), field.name()) {
             // It is null for the accounts that have no name.
             ("AuditGroup", "prefix") => "#[schema(required)]".into(),
-            (message, _) => attributes(field, message == SPARSE_MESSAGE),
+            (message, _) => {
+                attributes(field, message == SPARSE_MESSAGE || TOKEN_MESSAGES.contains(&message))
+            }
         };
         builder = builder.field_attribute(format!("{name}.{}", field.name()), attributes);
     }

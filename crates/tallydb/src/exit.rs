@@ -13,7 +13,7 @@ Exit codes:
   3  the answer is no: declined, not found, unbalanced, unwell, or of another history
   4  the cluster could not serve it; nothing changed, so try again
   5  the outcome is unknown, or only part is done; run the same command again, with the same --id
-  6  the token is missing, wrong or revoked, or its role does not allow this
+  6  the token is missing, wrong, expired or revoked, or its role does not allow this
   7  `start` only: another process has this node's id; do not start it again
 
 TALLYDB_LOG sets what is logged to standard error, such as `debug` or `tally_server=trace`.";

@@ -74,7 +74,7 @@ enum Command {
     /// Make the certificates of a secure cluster
     #[command(subcommand)]
     Cert(cert::Command),
-    /// Make, list and revoke the tokens of a secure cluster's clients
+    /// Make, list, rotate and revoke the tokens of a secure cluster's clients
     #[command(visible_alias = "tokens")]
     Token(Remote<tokens::Tokens>),
     /// Serve a node's SQL port. Nodes run this themselves

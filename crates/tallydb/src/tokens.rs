@@ -1,19 +1,22 @@
 //! `tallydb token`.
 
+use std::time::Duration;
+
 use serde_json::json;
 use tally_client::{
-    Client, Error, Tenant,
+    Client, Error, Tenant, Timestamp,
     grpc::{self, Channel},
 };
 use tally_security::{Role, Token};
 use tally_server::proto::{
-    ListTokensRequest, NewToken, RevokeTokenRequest, TokenHolder, tokens_client::TokensClient,
+    ListTokensRequest, NewToken, RevokeTokenRequest, RotateTokenRequest,
+    tokens_client::TokensClient,
 };
 use tonic::{Response, Status};
 
 use crate::{
     admin::IdOfOrder,
-    output::{Output, table},
+    output::{Output, table, time},
     remote::{Verb, answer},
 };
 
@@ -27,7 +30,7 @@ pub struct Tokens {
 
 #[derive(Debug, clap::Subcommand)]
 enum Command {
-    /// List the tokens' names, roles and accounts (the default)
+    /// List the tokens' names, roles, accounts and ends (the default)
     List,
     /// Make a token, and print it. It is never shown again
     Create {
@@ -39,6 +42,21 @@ enum Command {
         /// Confine it to these accounts, such as 1000-1999
         #[arg(long, value_name = "FIRST-LAST")]
         accounts: Option<Tenant>,
+        /// How long it works, such as 30days [default: until it is revoked]
+        #[arg(long, value_parser = humantime::parse_duration)]
+        expires: Option<Duration>,
+        #[command(flatten)]
+        id: IdOfOrder,
+    },
+    /// Give a name a new token, and print it. Its earlier ones end after the overlap
+    Rotate {
+        name: String,
+        /// How long the earlier tokens go on working, such as 1day or 0s
+        #[arg(long, value_parser = humantime::parse_duration)]
+        overlap: Duration,
+        /// How long the new one works [default: as long as the last was made for]
+        #[arg(long, value_parser = humantime::parse_duration)]
+        expires: Option<Duration>,
         #[command(flatten)]
         id: IdOfOrder,
     },
@@ -73,20 +91,42 @@ impl Verb for Tokens {
                     node.list_tokens(ListTokensRequest {}).await
                 })
                 .await?;
-                let mut rows = table(["name", "role", "accounts"]);
-                rows.add_rows(list.tokens.iter().map(|TokenHolder { name, role, accounts }| {
-                    [name, role, accounts.as_deref().unwrap_or("all")]
+                let mut rows = table(["name", "role", "accounts", "expires", "overlap ends"]);
+                rows.add_rows(list.tokens.iter().map(|it| {
+                    let end =
+                        |at: Option<u64>, or: &str| at.map_or(or.into(), |at| time(Timestamp(at)));
+                    let accounts = it.accounts.clone().unwrap_or("all".into());
+                    [
+                        it.name.clone(),
+                        it.role.clone(),
+                        accounts,
+                        end(it.expires_at, "never"),
+                        end(it.overlap_ends_at, "-"),
+                    ]
                 }));
                 output.print(rows, json!(list))
             }
-            Command::Create { name, role, accounts, id } => {
+            Command::Create { name, role, accounts, expires, id } => {
                 let accounts = accounts.map(|tenant| tenant.to_string());
                 let create = async |id| {
-                    let request = NewToken { name, role: role.to_string(), id, accounts };
+                    let expires_in_ms = expires.map(millis);
+                    let request =
+                        NewToken { name, role: role.to_string(), id, accounts, expires_in_ms };
                     ask(client, given, async |mut node| node.create_token(request.clone()).await)
                         .await
                 };
                 let created = id.send(create).await?;
+                output.print(&created.token, json!(created))
+            }
+            Command::Rotate { name, overlap, expires, id } => {
+                let (overlap_ms, expires_in_ms) = (Some(millis(overlap)), expires.map(millis));
+                let rotate = async |id: Option<String>| {
+                    let id = id.unwrap_or_default();
+                    let request = RotateTokenRequest { name, id, overlap_ms, expires_in_ms };
+                    ask(client, given, async |mut node| node.rotate_token(request.clone()).await)
+                        .await
+                };
+                let created = id.send(rotate).await?;
                 output.print(&created.token, json!(created))
             }
             Command::Revoke { name, id } => {
@@ -101,6 +141,10 @@ impl Verb for Tokens {
             Command::Root => unreachable!("it ran alone"),
         }
     }
+}
+
+fn millis(time: Duration) -> u64 {
+    time.as_millis().try_into().unwrap_or(u64::MAX)
 }
 
 /// Makes a call at the `given` addresses in turn, and then at the other live nodes. It goes on only from a

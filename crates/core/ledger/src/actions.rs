@@ -78,6 +78,8 @@ pub enum Operation {
     Force { payer: AccountId, id: String },
     /// Closing a period.
     ClosePeriod { id: String, through: Day },
+    /// Rotating a token.
+    RotateToken { name: String, overlap: std::time::Duration },
 }
 
 impl Operation {
@@ -225,6 +227,9 @@ impl Operation {
             Self::Order(order) => describe_order(order),
             Self::Drain(node) => ("drain", format!("node {node}")),
             Self::CreateToken { name, role } => ("create_token", format!("{name}, as {role}")),
+            Self::RotateToken { name, overlap } => {
+                ("rotate_token", format!("{name}, with an overlap of {overlap:?}"))
+            }
             Self::RevokeToken { name } => ("revoke_token", name.clone()),
             Self::Backup => ("backup", String::new()),
             Self::Restore(backup) => ("restore", format!("backup {backup}")),

@@ -47,7 +47,7 @@ pub enum Difference {
     #[error("by a transfer that was not in this very batch; look the ids up to see which")]
     Batch,
     #[error(
-        "or else the name is; a token is shown only once, so to get another, revoke the name and \
+        "or else the name is; a token is shown only once, so to get another, rotate it, or revoke the name and \
          ask again with a new id"
     )]
     Token,

@@ -599,8 +599,8 @@ pub enum ArchiveFault {
 /// What is wrong with a caller's token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Denial {
-    /// It is missing, wrong or revoked.
-    #[error("the token is missing, wrong or revoked")]
+    /// It is missing, wrong, expired or revoked.
+    #[error("the token is missing, wrong, expired or revoked")]
     Unauthenticated,
     /// Its role may not do this.
     #[error("the token's role does not allow this")]

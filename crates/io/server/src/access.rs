@@ -7,6 +7,8 @@
 //! route. A [`Caller`] puts its name into the action log. A token may also be confined to a
 //! [`Tenant`], and each request that is made for it is then judged by its keys.
 //!
+//! A token may have an end, which each node judges by its own clock, and so needs no read to enforce.
+//!
 //! A node that cannot read the row does not know which tokens have been revoked. The node trusts
 //! its cache for `token_grace`, and then answers `unavailable`. The exceptions are the root token,
 //! and requests that only observe, which operators need most just then.
@@ -21,21 +23,26 @@ pub mod rules;
 pub mod token_orders;
 mod token_table;
 
-use std::{future::pending, sync::Arc, time::Duration};
+use std::{
+    future::pending,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use tally_client::{Client, Error, Tenant};
-use tally_clock::uptime;
+use tally_clock::{Clock, uptime};
 use tally_security::{Permission, Token, TokenHash};
-use tally_types::{Denial, Map, Uptime};
+use tally_types::{Denial, Map, Timestamp, Uptime};
 use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
 };
 
+use self::token_table::Pass;
 pub use self::{
     caller::{Caller, OnBehalf},
     rights::{Rights, confining},
-    token_table::{Holder, TokenTable, read_row},
+    token_table::{Holder, Life, Rotation, Stored, TokenTable, read_row},
 };
 use crate::{Config, proto::Problem, slots::Owner};
 
@@ -54,11 +61,13 @@ struct Shared {
     refresh_timeout: Duration,
     cache: watch::Sender<TokenCache>,
     refresh_wanted: Notify,
+    /// `None` only in tests.
+    clock: Option<Clock>,
 }
 
 #[derive(Default)]
 struct TokenCache {
-    holders: Map<TokenHash, Holder>,
+    holders: Map<TokenHash, Pass>,
     /// The cache has every change that was acknowledged before this moment. An `Instant` would not
     /// count the time for which the machine is suspended.
     as_of: Option<Uptime>,
@@ -77,7 +86,7 @@ pub struct Grant {
 }
 
 impl Authorizer {
-    pub fn new(config: &Config) -> Self {
+    pub fn new(config: &Config, clock: Clock) -> Self {
         Self(config.certs.is_some().then(|| {
             Arc::new(Shared {
                 root: config.root_token_hash.map(|hash| (hash, Holder::root())),
@@ -85,6 +94,7 @@ impl Authorizer {
                 refresh_timeout: config.request_timeout,
                 cache: watch::Sender::default(),
                 refresh_wanted: Notify::new(),
+                clock: Some(clock),
             })
         }))
     }
@@ -107,7 +117,15 @@ impl Authorizer {
     /// The tenants that have tokens, by the cache.
     pub fn tenants(&self) -> Vec<Tenant> {
         let Some(shared) = &self.0 else { return Vec::new() };
-        shared.cache.borrow().holders.values().filter_map(|it| it.rights.tenant()).collect()
+        shared.cache.borrow().holders.values().filter_map(|it| it.holder.rights.tenant()).collect()
+    }
+
+    /// How long it is until the first token expires, by the cache. Those that have, or that were rotated, do not count.
+    pub fn first_expiry(&self) -> Option<Duration> {
+        let shared = self.0.as_ref()?;
+        let (now, cache) = (shared.now(), shared.cache.borrow());
+        let ends = cache.holders.values().filter_map(|it| it.ends.filter(|_| !it.is_rotated));
+        ends.filter(|end| now < *end).min().map(|end| end - now)
     }
 
     /// Keeps the cache current, for ever.
@@ -134,7 +152,7 @@ impl Authorizer {
         Ok(())
     }
 
-    /// Takes in the table that a revocation left, with no read that could fail.
+    /// Takes in the table that a revocation or a rotation left, with no read that could fail.
     pub fn note_revocation(&self, table: &TokenTable) {
         let Some(shared) = &self.0 else { return };
         shared.cache.send_modify(|cache| {
@@ -202,12 +220,22 @@ impl Shared {
         cache.as_of.is_some_and(|as_of| uptime() - as_of < self.grace)
     }
 
+    /// No earlier than true time, unless the clock has failed. The machine's own time must then do, since
+    /// operators need their tokens to mend that.
+    fn now(&self) -> Timestamp {
+        let machines = || Timestamp::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default();
+        let interval = self.clock.as_ref().and_then(|clock| clock.now().interval);
+        interval.map_or_else(machines, |now| now.latest)
+    }
+
     fn check(&self, hash: TokenHash, permission: Permission) -> Result<Holder, Error> {
         if let Some((_, root)) = self.root.as_ref().filter(|(root, _)| *root == hash) {
             return Ok(root.clone());
         }
         let cache = self.cache.borrow();
-        let holder = cache.holders.get(&hash).ok_or(Denial::Unauthenticated)?;
+        let is_in_force = |pass: &&Pass| pass.ends.is_none_or(|end| self.now() < end);
+        let Pass { holder, .. } =
+            cache.holders.get(&hash).filter(is_in_force).ok_or(Denial::Unauthenticated)?;
         if !holder.rights.role().may(permission) {
             return Err(Denial::Forbidden.into());
         }
@@ -257,8 +285,9 @@ pub fn explain(error: Error) -> Problem {
 #[test]
 fn the_list_of_tokens_ages_by_the_machines_uptime() {
     let (grace, refresh_timeout) = (uptime() - Uptime::ZERO, Duration::ZERO);
-    let (cache, refresh_wanted) = Default::default();
-    let shared = Arc::new(Shared { root: None, grace, refresh_timeout, cache, refresh_wanted });
+    let (cache, refresh_wanted, clock) = Default::default();
+    let shared =
+        Arc::new(Shared { root: None, grace, refresh_timeout, cache, refresh_wanted, clock });
     let authorizer = Authorizer(Some(shared.clone()));
     shared.install(&TokenTable::default(), Uptime::ZERO);
     assert!(authorizer.age() >= Some(grace) && !authorizer.is_ready());
@@ -266,10 +295,11 @@ fn the_list_of_tokens_ages_by_the_machines_uptime() {
 
 #[test]
 fn an_older_read_does_not_bring_a_revoked_token_back() {
-    let (grace, refresh_timeout, cache, refresh_wanted) = Default::default();
-    let shared = Arc::new(Shared { root: None, grace, refresh_timeout, cache, refresh_wanted });
+    let (grace, refresh_timeout, cache, refresh_wanted, clock) = Default::default();
+    let shared =
+        Arc::new(Shared { root: None, grace, refresh_timeout, cache, refresh_wanted, clock });
     let (hash, mut before, began) = (Token::generate().hash(), TokenTable::default(), uptime());
-    before.insert(&Holder::new("till", Rights::Admin).unwrap(), hash).unwrap();
+    before.insert(&Holder::new("till", Rights::Admin).unwrap(), hash, Life::default()).unwrap();
     shared.install(&before, Uptime::ZERO);
     assert!(shared.check(hash, Permission::Observe).is_ok());
     let mut after = before.clone();

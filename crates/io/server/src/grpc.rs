@@ -169,6 +169,7 @@ service!(Cluster {
 service!(Tokens {
     create_token(NewToken) for Caller -> CreatedToken = Api::create_token;
     list_tokens(ListTokensRequest) -> TokenList = Api::list_tokens;
+    rotate_token(RotateTokenRequest) for Caller -> CreatedToken = Api::rotate_token;
     revoke_token(RevokeTokenRequest) for Caller -> TokenHolder = Api::revoke_token;
 });
 

@@ -112,6 +112,7 @@ impl Health {
             ready: self.check_ready(status.as_ref(), now).is_ok(),
             sessions: self.sessions.count(),
             tokens_age: self.authorizer.age(),
+            token_left: self.authorizer.first_expiry(),
             time_sources: self.clock.sources(),
             status,
             now,

@@ -71,6 +71,8 @@ pub struct Reading {
     /// What `/readyz` would say.
     pub ready: bool,
     pub tokens_age: Option<Duration>,
+    /// Until the first token expires.
+    pub token_left: Option<Duration>,
     /// Each time server, and whether it answered its last request.
     pub time_sources: Vec<(String, bool)>,
 }
@@ -180,7 +182,8 @@ impl Metrics {
     }
 
     pub fn render(&self, reading: Reading) -> String {
-        let Reading { status, now, sessions, ready, tokens_age, time_sources } = reading;
+        let Reading { status, now, sessions, ready, tokens_age, token_left, time_sources } =
+            reading;
         let mut page = Page::default();
         page.info("info", "Who this node is.", &self.identity);
         let fit = status.as_ref().is_some_and(|status| status.fit);
@@ -193,6 +196,8 @@ impl Metrics {
         page.gauge("certificate_left_seconds", "Until its certificate expires.", left);
         let age = tokens_age.map_or(f64::INFINITY, |age| age.as_secs_f64());
         page.gauge("tokens_age_seconds", "Since it last read the list of tokens.", age);
+        let left = token_left.map_or(f64::INFINITY, |left| left.as_secs_f64());
+        page.gauge("token_left_seconds", "Until the first token expires.", left);
         self.clock(&mut page, now);
         let sources = time_sources.iter().map(|(name, is_up)| (&**name, (*is_up).into()));
         page.gauges("time_source_up", "Whether a time server answers.", "source", sources);

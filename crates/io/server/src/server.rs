@@ -141,7 +141,7 @@ impl Server {
         // The feed bounds its own scans. Tokens are read the same way, so that no flood delays a revocation.
         let unlimited = start((usize::MAX, usize::MAX));
         let gateway = start((config.weight_under_way(), config.stage_bytes()));
-        let authorizer = Authorizer::new(&config);
+        let authorizer = Authorizer::new(&config, self.clock.clone());
         tokio::spawn(authorizer.clone().follow(unlimited.clone()));
         let stall_timeout = IDLE_TIMEOUT_FACTOR * config.client_timeout;
         let budget = AnswerBudget::new(budgets.unsent.clone(), stall_timeout);

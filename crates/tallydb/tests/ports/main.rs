@@ -45,6 +45,7 @@ mod stream;
 mod surroundings;
 mod tags;
 mod tenants;
+mod token_lives;
 mod trial_balance;
 #[cfg(feature = "sql")]
 mod tutorial;

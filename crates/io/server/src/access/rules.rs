@@ -88,6 +88,7 @@ pub const OPERATIONS: &[(&str, &str, Permission)] = &[
     ("POST /v1/admin/checksums",                      "Cluster/CompareReplicas", Administer),
     ("POST /v1/admin/tokens",                         "Tokens/CreateToken",      Administer),
     ("GET /v1/admin/tokens",                          "Tokens/ListTokens",       Administer),
+    ("POST /v1/admin/tokens/rotate",                  "Tokens/RotateToken",      Administer),
     ("POST /v1/admin/tokens/revoke",                  "Tokens/RevokeToken",      Administer),
 ];
 

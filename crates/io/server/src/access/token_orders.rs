@@ -1,4 +1,4 @@
-//! Making and revoking tokens, so that no retry takes effect twice.
+//! Making, rotating and revoking tokens, so that no retry takes effect twice.
 //!
 //! Each name has an [`OrderHistory`]. It has a row of its own, since every node reads the
 //! [`TokenTable`] each second. One transaction compares and swaps both rows.
@@ -9,29 +9,33 @@
 //! 00 | w | nonce    the record of one swap
 //! ```
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tally_client::{Client, Cluster, Error, Via};
 use tally_security::TokenHash;
 use tally_types::{
     Action, DIRECTORY_PREFIX, DataRequest, Expect, Failure, Key, Novelty, Op, OrderHistory,
-    OrderId, Outcome, Response, TOKENS_KEY, Transaction, Value, wire,
+    OrderId, Outcome, Response, TOKENS_KEY, Timestamp, Transaction, Value,
 };
 
 use super::{
     Rights,
-    token_table::{Holder, TokenTable, read_row},
+    token_table::{Holder, Life, Rotation, Stored, TokenTable, read_row},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum TokenOrder {
     Create(Rights),
     Revoke,
+    CreateToExpire(Rights, Duration),
+    Rotate(Rotation),
 }
 
-/// An order's effect is the rights of the token that it made or revoked.
+/// An order's effect is the rights of the token that it made, rotated or revoked.
 type TokenHistory = OrderHistory<TokenOrder, Rights>;
+
+impl Stored for TokenHistory {}
 
 /// Gives `holder` the token with this hash. Returns false if the name is taken, or the order is a repeat.
 pub async fn create(
@@ -39,19 +43,66 @@ pub async fn create(
     id: &OrderId,
     holder: &Holder,
     hash: TokenHash,
+    life: &Life,
 ) -> Result<bool, Error> {
+    let order = match life.term {
+        Some((lasts, _)) => TokenOrder::CreateToExpire(holder.rights, lasts),
+        None => TokenOrder::Create(holder.rights),
+    };
     loop {
         let old = Rows::read(client, &holder.name).await?;
         let mut new = old.clone();
         let effect = old.table.rights_of(&holder.name).is_none().then_some(holder.rights);
-        if new.record(id, TokenOrder::Create(holder.rights), effect)? != Novelty::New {
+        if new.record(id, order, effect)? != Novelty::New {
             return Ok(false);
         }
         if effect.is_some() {
-            new.table.insert(holder, hash)?;
+            new.table.insert(holder, hash, life.clone())?;
         }
         if old.compare_and_swap(client, &new).await? {
             return Ok(effect.is_some());
+        }
+    }
+}
+
+/// What became of an order to rotate.
+#[derive(Debug)]
+pub enum Rotated {
+    /// With the committed table that has the new token.
+    Done(Holder, TokenTable),
+    Repeat,
+    NoSuchName,
+}
+
+/// Gives `name` the token with this hash. Nothing is rotated until `announce` has succeeded.
+pub async fn rotate(
+    client: &Client<impl Cluster>,
+    id: &OrderId,
+    (name, hash): (&str, TokenHash),
+    (rotation, now): (Rotation, Timestamp),
+    announce: impl Future<Output = Result<(), Error>>,
+) -> Result<Rotated, Error> {
+    let mut announce = Some(announce);
+    loop {
+        let old = Rows::read(client, name).await?;
+        let mut new = old.clone();
+        let effect = old.table.rights_of(name);
+        if let Novelty::Repeat(first_effect) =
+            new.record(id, TokenOrder::Rotate(rotation), effect)?
+        {
+            return Ok(first_effect.map_or(Rotated::NoSuchName, |_| Rotated::Repeat));
+        }
+        let holder = effect.map(|rights| Holder { name: name.into(), rights });
+        if let Some(holder) = &holder {
+            new.table.rotate(holder, hash, rotation, now)?;
+        }
+        if let Some(announce) = announce.take_if(|_| effect.is_some()) {
+            announce.await?;
+        }
+        if old.compare_and_swap(client, &new).await? {
+            return Ok(
+                holder.map_or(Rotated::NoSuchName, |holder| Rotated::Done(holder, new.table))
+            );
         }
     }
 }
@@ -129,9 +180,8 @@ impl Rows {
     }
 }
 
-/// A row that would hold the default value does not exist.
-pub fn swap<T: Default + PartialEq + Serialize>(key: Key, old: &T, new: &T) -> Op {
-    let encode = |row: &T| Value::new(&wire::encode(row));
+pub fn swap<T: Stored>(key: Key, old: &T, new: &T) -> Op {
+    let encode = |row: &T| Value::new(&row.encode());
     let expect = if *old == T::default() { Expect::Absent } else { Expect::Value(encode(old)) };
     let action =
         if new == old { Action::Check } else { Action::Put { value: encode(new), minimum: 0 } };
@@ -146,7 +196,7 @@ mod tests {
     };
 
     use tally_security::Token;
-    use tally_types::{Attempt, Head, Record, Refusal, Request, Row, Timestamp};
+    use tally_types::{Attempt, Head, Record, Refusal, Request, Row, wire};
 
     use super::*;
 
@@ -167,7 +217,7 @@ mod tests {
         fn toggle(&self, name: &str) {
             let mut table = self.table();
             if table.remove(name).is_none() {
-                table.insert(&admin(name), Token::generate().hash()).unwrap();
+                table.insert(&admin(name), Token::generate().hash(), Life::default()).unwrap();
             }
             self.rows.borrow_mut().insert(Key::new(TOKENS_KEY), Value::new(&wire::encode(&table)));
         }
@@ -220,7 +270,7 @@ mod tests {
     const ID: OrderId = OrderId::SentAt(Timestamp::ZERO);
 
     async fn create_new(client: &Client<Raced>) -> Result<bool, Error> {
-        create(client, &ID, &admin("new"), Token::generate().hash()).await
+        create(client, &ID, &admin("new"), Token::generate().hash(), &Life::default()).await
     }
 
     fn names(client: &Client<Raced>) -> Vec<String> {

@@ -8,10 +8,12 @@
 use tally_client::{Client, Cluster, Error, Via};
 use tally_types::{DIRECTORY_PREFIX, DataRequest, Key, Response};
 
-use crate::access::{read_row, token_orders::swap};
+use crate::access::{self, read_row, token_orders::swap};
 
 /// What a row holds: whose mark it is, and the mark.
 type Stored = (u64, u64);
+
+impl access::Stored for Stored {}
 
 pub struct Mark {
     row: u8,

@@ -9,7 +9,10 @@ use super::{Answer, extract::Payload};
 use crate::{access::Caller, api::Api, proto::*};
 
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
-    OpenApiRouter::new().routes(routes!(create_token, list_tokens)).routes(routes!(revoke_token))
+    OpenApiRouter::new()
+        .routes(routes!(create_token, list_tokens))
+        .routes(routes!(rotate_token))
+        .routes(routes!(revoke_token))
 }
 
 /// Makes a token. This is the only time that it is shown.
@@ -28,6 +31,17 @@ async fn create_token(
     responses((status = 200, body = TokenList, description = "Done.")))]
 async fn list_tokens(State(api): State<Arc<Api>>) -> Answer<TokenList> {
     api.list_tokens(ListTokensRequest {}).await.map(Json)
+}
+
+/// Gives a name a new token, and ends its earlier ones after an overlap. This is the only time that it is shown.
+#[utoipa::path(post, path = "/v1/admin/tokens/rotate", request_body = RotateTokenRequest,
+    responses((status = 200, body = CreatedToken, description = "Done.")))]
+async fn rotate_token(
+    State(api): State<Arc<Api>>,
+    caller: Caller,
+    body: Payload<RotateTokenRequest>,
+) -> Answer<CreatedToken> {
+    api.rotate_token(&caller, body.0).await.map(Json)
 }
 
 /// Ends a token: at once on this node, and in about a second on the others.
