@@ -30,6 +30,7 @@ A node does not store the active format. After a restart it makes old values unt
 The first design went on serving an old Rust client, and refused it only the replies that it could not read. But a reply holds memos, which the server does not look into, and an old client could misread those. So an old client is refused once the format is pinned.
 To keep that from surprising anyone, nodes report their sessions' formats, and `finalize` refuses while an old client is connected. A client of the next release is let in, so clients can be upgraded first.
 A client that every node refuses now fails for good. Before, it took them for down, which is why an old `backup --follow` stayed alive and wrote nothing.
+The first try at that still timed out: the refusal reached only the router's probes, behind which the calls were waiting.
 
 ## Checks
 

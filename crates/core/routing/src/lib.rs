@@ -96,3 +96,6 @@ pub use routes::Routes;
 
 /// How many routes to ask the directory for at once.
 pub const LOOKUP_LIMIT: u32 = 1024;
+
+/// How a transport begins its reason for calling a request invalid, if no node takes the caller's format.
+pub const WRONG_RELEASE: &str = "release: ";

@@ -15,6 +15,7 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use parking_lot::Mutex;
+use tally_routing::WRONG_RELEASE;
 use tally_security::TlsMismatch;
 use tally_types::{
     Call, Denial, Map, NodeId, Rejection, Reply, Set,
@@ -261,7 +262,7 @@ impl Book {
         let answer = match answer.and_then(|it| check_format(it.metadata()).map(|()| it)) {
             Err(status) if denial(&status).is_some() => return Ok(Err(status)),
             Err(status) if status.code() == Code::FailedPrecondition => {
-                _ = refusal.set(Rejection::Invalid(format!("release: {}", status.message())));
+                _ = refusal.set(Rejection::Invalid(format!("{WRONG_RELEASE}{}", status.message())));
                 return Err(status.into());
             }
             answer => answer?,

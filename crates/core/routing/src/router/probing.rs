@@ -124,6 +124,9 @@ impl<T> Router<T> {
         let refusal = answer.and_then(|(_, rejection)| match rejection {
             Rejection::Denied(denial) => Some(Failure::Denied(*denial)),
             Rejection::OtherCluster => Some(Failure::OtherCluster),
+            Rejection::Invalid(why) if why.starts_with(crate::WRONG_RELEASE) => {
+                Some(Failure::Invalid(why.clone()))
+            }
             _ => None,
         });
         if let Some(refusal) = refusal {
