@@ -54,7 +54,8 @@ fn log_batch(number: u64) -> Vec<(RangeId, LogWrite)> {
 
 #[test]
 fn a_killed_log_keeps_what_it_synced_and_stays_small() {
-    let options = SMALL_FILES;
+    // The log keeps 64 files for reuse, which must be few bytes beside what is written.
+    let options = LogOptions { min_file_bytes: 4 << 10, max_file_bytes: 4 << 10, ..SMALL_FILES };
     let written =
         |log: &DiskLog| log.recover().unwrap().first().map_or(0, |(_, log)| log.last_index);
     if let Ok(dir) = env::var(CHILD) {
