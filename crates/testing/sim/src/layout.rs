@@ -47,7 +47,7 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// The calendar of its [zone](Self::zone).
+    /// The calendar of its time zone.
     pub fn calendar(&self) -> tally_client::Calendar {
         if self.zone.0.is_empty() {
             return Default::default();
