@@ -71,10 +71,11 @@ fn declines_and_ids_in_use_end_as_they_would_one_by_one() {
     scene.verify();
 }
 
-/// Alice pays Bob `count` times in one batch, while Carol keeps paying him. The first of `nodes` dies after
+/// After `idle`, Alice pays Bob `count` times in one batch, while Carol keeps paying him. The first of `nodes` dies after
 /// `delay`, and each other one 20 ms later.
-fn pay_wages_through_failures(count: i64, delay: Duration, nodes: &[u16]) {
+fn pay_wages_through_failures(count: i64, [idle, delay]: [Duration; 2], nodes: &[u16]) {
     let mut scene = scene(ms(1));
+    scene.run_for(idle);
     let wages: Vec<_> = (0..count).map(|i| pay(&format!("wage-{i}"), ALICE, BOB, 1)).collect();
     let mut sent = vec![begin(&scene, ms(0), ordered(&wages))];
     for i in 0..100 {
@@ -95,18 +96,20 @@ fn pay_wages_through_failures(count: i64, delay: Duration, nodes: &[u16]) {
 #[test]
 fn a_sequence_among_other_payments_is_paid_once_whichever_node_dies_and_whenever() {
     for node in 2..=4 {
-        (1..18).for_each(|delay| pay_wages_through_failures(200, ms(delay), &[node]));
+        (1..18).for_each(|delay| pay_wages_through_failures(200, [ms(0), ms(delay)], &[node]));
     }
 }
 
 /// Carol's node leaves an intent in doubt between two of the turns, and then Bob's dies.
 #[test]
 fn a_successor_settles_only_the_turns_that_are_left() {
-    let fail_after = |delay| pay_wages_through_failures(1000, delay, &[4, 3]);
-    (10..34).for_each(|half_ms| fail_after(ms(half_ms) / 2));
-    // Only a few moments stage it, and jitter decides which.
     let is_staged = || testhooks::was_reached("turn settled before");
-    (100..340).take_while(|_| !is_staged()).for_each(|step| fail_after(ms(step) / 20));
+    // Jitter decides whether any of these moments stages it, so each round begins at another time.
+    for idle in (0..16).take_while(|_| !is_staged()) {
+        for half_ms in 10..34 {
+            pay_wages_through_failures(1000, [ms(7 * idle), ms(half_ms) / 2], &[4, 3]);
+        }
+    }
     assert!(is_staged());
 }
 
