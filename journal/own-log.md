@@ -93,7 +93,7 @@ With 640 ranges at 100,000 a second, a replica wrote 405 bytes and the log took 
 - The kernel takes its time to destroy a context of `io_submit`. So a process that is killed keeps its sockets and its lock for longer: 69 to 80 ms on a busy machine, against 8 to 14. Elections go by heartbeats, and do not wait for that.
 - A commit index that needs no sync waits in memory for the next batch, so a killed process loses it. The store's mark is written twice a second.
 - The last log's marker had a count, never synced, which showed a file and its mirror that were both put back. Within one segment this log does not see that. The boot token, the copy guard's mark and the peers' marks do.
-- A free file is not checked before it is reused. If one copy of it has rotted, and the other is then lost too, a start cannot see where the log ends, and the store takes a new id.
+- A free file is not checked before it is reused, though a start that finds any damage [gives them all up](bug-500-repair-leaves-damage.md). If one copy of it has rotted, and the other is then lost too, a start cannot see where the log ends, and the store takes a new id.
 
 ## Tests
 
@@ -109,6 +109,36 @@ The power-loss test held through 14 cuts on ext4, 23 more with a long log, of wh
 
 **The conversion** was checked once against raft-engine itself, before that was removed. 6,519 images came from the last log's tests of torn and damaged sectors, and from 60 random histories with purges. Each was opened by the old code, or salvaged
 by it, and converted by the new. All gave the same outlines, the same entries and the same verdict. `tests/faults/upgrades/conversion_power_cut.py` cuts the power at each call of a conversion on real nodes.
+
+## A second reader's check
+
+It found [bug 500](bug-500-repair-leaves-damage.md). These held, in one run each on debug builds:
+
+- Three nodes of 2fc6029d were killed under load and upgraded, once with one copy of each old log damaged. Six rounds of kills amid splits followed, or of power cuts, with one copy of every file damaged.
+- An old log of 1.6 GB was converted after its first purge. A conversion and a repair each met a full disk at six levels, and went on once there was room.
+- In memory, with the fix: 3,750 rounds of a torn write, damage to either copy, and cuts amid the starts that followed.
+
+Races with copying forward, stale sectors, the page cache and the commit index that a kill loses were read for holes, and none was found. `recover` and changes of members were not run.
+
+A lone node's log was put back by one transfer, a moment after it, and its boot token was removed. Each cell is three runs:
+
+| Put back | After | 2fc6029d | This log |
+|---|---|---|---|
+| The folder, or only both copies of its files | A clean stop | Refuses | Refuses |
+| The same | A power cut | Serves without it | Serves without it |
+| The folder | A kill | Serves without it | Serves without it |
+| Only both copies of its files | A kill | Refuses | **Serves without it** |
+
+A mirror that is put back beside a first copy that is cut short passes for a torn write in the same way. A second after the transfer, the marks show both faults. These are rollbacks that nothing shows, which the fault model
+allows in a minority. So no promise is weaker, but one such rollback is no longer seen.
+
+**The replaced tests** were read against their old forms. They are as strict, but for three:
+
+- `kept.rs` no longer shows that foreign bytes in an old log stop an upgrade before it changes anything. Only the parts are tested.
+- `log_never_purged.py` looks for the merged range's entries in the outline from before the node has started, so it may stop trying too soon. Its verdict with `--quick` is as strict.
+- The black-box suite may now damage a free file, which tests nothing.
+
+The larger entries of `damage_to_a_log_is_never_served` put more flips in live bytes, and its assertion is the same.
 
 ## Wrong guesses
 

@@ -25,7 +25,7 @@
 //! entries of one that is sparse or damaged are copied forward (`upkeep`).
 //!
 //! Left out: compression, and scrubbing. The second copy of an older segment is read only where the
-//! first is bad.
+//! first is bad, or by a start that has found damage elsewhere.
 
 mod batch;
 mod folder;

@@ -26,7 +26,7 @@ use crate::{Error, Result};
 pub struct Found {
     pub index: Index,
     pub manifest: Manifest,
-    /// The files that were being made or removed.
+    /// The files that were being made or removed, or are not to be reused.
     pub unlisted: Vec<u32>,
     pub next_file: u32,
     /// Why it may have forgotten more than the contents of some entries.
@@ -43,6 +43,9 @@ pub fn recover(folder: &impl Folder, seed: u32) -> Result<Found> {
     }
     if found.index.segments.is_empty() {
         found.manifest.sequence = seed.into();
+    }
+    if found.repairs().files > 0 {
+        found.suspect_the_rest(folder)?;
     }
     Ok(found)
 }
@@ -97,6 +100,18 @@ impl Found {
             let place = sectors.has(sector::holding(&offsets)).then(|| Place::new(file, offsets));
             self.index.place(change.range, index, place.unwrap_or_default());
         }
+    }
+
+    /// Damage seldom keeps to one file, and a repair must leave two good copies. So this reads the second
+    /// copies that a start otherwise skips, and gives up the free files.
+    fn suspect_the_rest(&mut self, folder: &impl Folder) -> Result<()> {
+        for usage in self.index.segments.values_mut().filter(|usage| !usage.is_damaged) {
+            let Segment { sequence, file, .. } = usage.segment;
+            let sectors = Sectors::read_both(folder, file.number, 0..file.sectors, Some(sequence))?;
+            usage.is_damaged = sectors.states(0..file.sectors).iter().any(is_bad);
+        }
+        self.unlisted.extend(self.manifest.free.drain(..).map(|file| file.number));
+        Ok(())
     }
 
     pub fn repairs(&self) -> Repairs {

@@ -78,6 +78,21 @@ fn either_copy_of_the_whole_log_is_made_again_from_the_other() {
 }
 
 #[test]
+fn a_start_that_repairs_one_copy_leaves_none_of_its_damage_behind() {
+    for (steps, first_is_mirror) in (60..70).flat_map(|steps| [(steps, false), (steps, true)]) {
+        let pair = Pair::after(2, steps);
+        let mut files = pair.log.folder().files();
+        for is_mirror in [first_is_mirror, !first_is_mirror] {
+            let copy = files.iter_mut().filter(|(name, _)| name.is_mirror == is_mirror);
+            copy.for_each(|(_, bytes)| bytes.fill(0));
+            let log = open(files).unwrap();
+            files = log.folder().files();
+            assert!(contents(&log) == contents(&pair.model), "{steps} steps");
+        }
+    }
+}
+
+#[test]
 fn two_copies_that_are_damaged_in_different_sectors_make_one() {
     let pair = Pair::after(3, 80);
     let mut files = pair.log.folder().files();
