@@ -185,10 +185,11 @@ scenarios: build
 	@scripts/setup.sh go faults
 	LABS=$$((($(CORES) + 5) / 6)) tests/conformance/parallel.sh target/release/tallydb $(SEED)
 
-## Upgrades clusters of the last release to this build, and one of this build, node by node, to a later format.
-upgrade: build target/release/tallydb-2fc6029d target/release/tallydb-next
+## Upgrades clusters of earlier releases to this build, and one of this build, node by node, to a later format.
+upgrade: build target/release/tallydb-0.1.0 target/release/tallydb-2fc6029d target/release/tallydb-next
 	@scripts/setup.sh faults
 	tests/upgrade/test.sh target/release/tallydb-2fc6029d target/release/tallydb
+	tests/upgrade/test.sh target/release/tallydb-0.1.0 target/release/tallydb grown two_nodes unresumed
 	tests/upgrade/test.sh target/release/tallydb target/release/tallydb-next rolling
 
 ## Follows the operators' runbook under load. It needs root.

@@ -3,13 +3,14 @@
 #
 #   tests/upgrade/test.sh OLD NEW [CASE...]       two tallydb binaries; the cases are the functions `case_*`
 #
-# With no CASE it runs all but `rolling`, whose NEW is what `next.sh` makes of OLD.
+# With no CASE it runs all but four. The NEW of `rolling` is what `next.sh` makes of OLD. The OLD of `grown`, `two_nodes`
+# and `unresumed` is 0.1.0, since later releases refuse the steps that stage them.
 # shellcheck disable=SC2317,SC2329 # The cases are called by name.
 set -euo pipefail
 
 old=$(realpath "$1") new=$(realpath "$2")
 shift 2
-[ $# -gt 0 ] || set -- stopped killed secure ten_nodes archive grown two_nodes half_way unresumed dev backups
+[ $# -gt 0 ] || set -- stopped killed secure ten_nodes archive half_way dev backups
 bench=(bench --workload standard --accounts 2000 --rate 300 --quiet)
 
 fail() {
