@@ -146,9 +146,9 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [model-overlapping-leases.md](model-overlapping-leases.md): checking every schedule of a commit, whatever the clocks say
 - [lucky-scenarios.md](lucky-scenarios.md): scenarios that passed only by their seed
 - [replaced-tests.md](replaced-tests.md): a language model's reviews of the tests that the new recovery and the redesigned hot path replaced
-- [bugs.md](bugs.md): the bugs that tests found, with the tests that now guard against them
+- [bugs/](bugs/README.md): one entry for each bug, by subject. The open ones are [the known issues](../README.md#known-issues)
 - [status.md](status.md): the state of the work, and of every known bug, admitted limit and lead
-- `bug-NN-*.md`: one entry for each bug that an audit of commit 4ba760e found, or that turned up since. The open ones are [the known issues](../README.md#known-issues)
+- [patches/](patches): designs that were built and not adopted. Each names the commit that it applies to
 
 **Records of runs**
 

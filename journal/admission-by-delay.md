@@ -46,7 +46,7 @@ The machine was shared, the data was on `tmpfs`, the builds had no link-time opt
 | Cores | Build | Offered/s | Commits/s: mean; worst second | `outcome_unknown` afterwards | Seconds with a p99 over 50 ms afterwards |
 |---|---|---|---|---|---|
 | 3, for the nodes | f52805e6 | 88,000 | 33,000; 8,000 | None | All six that were watched |
-| | Windows, the short standing queue and [the rule for splits](bug-195-overload-feeds-itself.md) | 88,000 | 73,000; 50,000 | None | 5 |
+| | Windows, the short standing queue and [the rule for splits](bugs/bug-195-overload-feeds-itself.md) | 88,000 | 73,000; 50,000 | None | 5 |
 | | And one round of syncs | 108,000 | 61,000; 20,000 | None | 2 |
 | 29, with the generator | With nearly all the changes up to f9ac3ba0 | 700,000 | 484,000; 406,000 | None | 1 |
 

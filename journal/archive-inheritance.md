@@ -2,8 +2,8 @@
 
 ## The problem
 
-A cluster that went back to older disks had forgotten files that it had published. It moved those to `strays/`, so that other programs would not count a slice twice ([bug 37](bug-37-slice-published-twice.md)). A copy
-of the cluster looks the same to itself, and so moved its original's files ([bug 130](bug-130-shared-archive.md)). The mends had grown to a claim on the folder, a log entry, a question to the other ranges, and a way to put files back.
+A cluster that went back to older disks had forgotten files that it had published. It moved those to `strays/`, so that other programs would not count a slice twice ([bug 37](bugs/bug-37-slice-published-twice.md)). A copy
+of the cluster looks the same to itself, and so moved its original's files ([bug 130](bugs/bug-130-shared-archive.md)). The mends had grown to a claim on the folder, a log entry, a question to the other ranges, and a way to put files back.
 
 Now a cluster that goes back gets a new name. But its engines have evicted history whose only copy is in the old name's folder, and that folder may have later files too, or still be growing.
 

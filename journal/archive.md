@@ -88,7 +88,7 @@ second's p99 was 50 to 120 ms, against 17. Spreading the uploads over the slice 
   their own were not enough: `retries_that_wait_for_a_slow_archive_hold_up_no_new_transfer`.
 - **Replicas evicted on the leaseholder's word.** With a directory that was not shared, the first files lay on one disk, and all five replicas dropped their history. The check before an upload
   cannot see that, since it needs an earlier file. Each engine now looks for a file itself first: `a_replica_keeps_the_history_whose_file_is_not_in_its_own_archive`.
-  That was not enough: see [bug 12](bug-12-merge-spreads-eviction.md) and [bug 13](bug-13-eviction-for-a-damaged-file.md).
+  That was not enough: see [bug 12](bugs/bug-12-merge-spreads-eviction.md) and [bug 13](bugs/bug-13-eviction-for-a-damaged-file.md).
 - **A range with only records was never archived, and said that it was.** Only rows logged their timestamps, so a busy payer's split-off records lay above the log's highest. The lag showed
   nothing, and a backup was told that the archive had them. The simulator's closing scan raised that timestamp, and so hid it: `a_range_that_has_only_records_is_archived_when_it_says_so`.
 - **Three smaller ones came from the same review.** An eviction sorted all of one payer's ids in memory, at 32 bytes each. Eight long scans could take every thread that retries needed.

@@ -46,4 +46,4 @@ A store that takes 20 ms for a request needs many requests under way. So reads o
 A busy account's statement ends in its first file, and fetches nothing more. None of this was timed against a slow store.
 
 A read used to wait 2 s for a thread, which is when its caller sends another copy. So a queue that had formed fed itself. It now waits 1 s, and its refusal is final.
-See [bug 186](bug-186-feed-over-many-archived-ranges.md).
+See [bug 186](bugs/bug-186-feed-over-many-archived-ranges.md).

@@ -103,7 +103,7 @@ Not measured: separate machines, and a real S3.
 
 ## Attempts to break it
 
-A reader who had not written it found bugs [236](bug-236-backup-tasks-beyond-their-place.md) and [237](bug-237-half-written-file-hides-a-backup.md). These found nothing, in one run each, on about 5,000 items in directories:
+A reader who had not written it found bugs [236](bugs/bug-236-backup-tasks-beyond-their-place.md) and [237](bugs/bug-237-half-written-file-hides-a-backup.md). These found nothing, in one run each, on about 5,000 items in directories:
 
 - Release 0.1.0 began two chains on three nodes with an archive, one of them self-contained. After the upgrade came layers and a follower, under a load of names, tags, references and ids of 128 bytes, dates and adjustments.
   Meanwhile there were three splits, a merge, a closed period, a killed node, a new full backup, and two layers at once. Both places were restored, and one also to a moment in the middle.

@@ -341,10 +341,10 @@ The figures of eb0a907 are close to those of 786ab3d. But no two of these four c
 
 The fixes were not measured apart, so these causes are only likely:
 
-- The slower median read comes from [ReadIndex](bug-29-suspended-leader.md), which adds a round trip to each.
-- The bytes come from [the log's mirror](bug-102-damaged-framing-costs-a-store.md).
+- The slower median read comes from [ReadIndex](bugs/bug-29-suspended-leader.md), which adds a round trip to each.
+- The bytes come from [the log's mirror](bugs/bug-102-damaged-framing-costs-a-store.md).
 - The slower commits, and the reads that wait for them, are new since d05cb23. A write to the log now makes
-  [four syncs in two rounds](bug-102-damaged-framing-costs-a-store.md#the-last-batch-after-a-power-cut), in place of one.
+  [four syncs in two rounds](bugs/bug-102-damaged-framing-costs-a-store.md#the-last-batch-after-a-power-cut), in place of one.
 - The CPU at 5,000 a second is new too, and the `sync` threads are about a fifth of the rise. A node at that load takes its turns in [time slots](cadence.md)
   only while its commits are durable within 11 ms, and the second round of syncs may use up that slack. Whether the nodes left their slots was not recorded.
 

@@ -3,7 +3,7 @@
 **Decision.** A store keeps its id only while a token in memory proves that it has forgotten nothing, which is at most for one boot. A quorum is a majority of admitted stores,
 or else every voter with a majority not blank.
 
-**Status.** In use. It replaces the extra voter of [lost-disks.md](lost-disks.md) and `--restored`, and closes bugs [8](bug-08-rolled-back-volumes.md) and [129](bug-129-put-back-is-no-fourth.md).
+**Status.** In use. It replaces the extra voter of [lost-disks.md](lost-disks.md) and `--restored`, and closes bugs [8](bugs/bug-08-rolled-back-volumes.md) and [129](bugs/bug-129-put-back-is-no-fourth.md).
 [docs/contributors/lost-disks.md](../docs/contributors/lost-disks.md) has the rules.
 
 ## The problem
@@ -101,7 +101,7 @@ One mistake reached main. `status` names the missing node of any range that has 
 
 ## Attempts to break it
 
-A reader who had not written it found two bugs: [212](bug-212-failed-starts-condemn-a-store.md) and [217](bug-217-second-rollback.md). The rest of this held. Real processes ran in a debug build, on plain directories, and a reboot was a kill and the loss of the token.
+A reader who had not written it found two bugs: [212](bugs/bug-212-failed-starts-condemn-a-store.md) and [217](bugs/bug-217-second-rollback.md). The rest of this held. Real processes ran in a debug build, on plain directories, and a reboot was a kill and the loss of the token.
 
 | On real processes | What happened |
 |---|---|

@@ -85,7 +85,7 @@ twelve ranges 50 MB behind on such a link, no transfer over it fails, the slowes
 
 - A link that is slow, or loses only some packets, is not avoided.
 - A detour is the shortest path, whatever the load on it. In a bridge, one node carries all that crosses.
-- A relay forgets a scan after 30 s, which is a scan's default timeout, so one that takes longer cannot be made through a router's detour. At first it forgot every call after 2.5 s, which was [bug 78](bug-78-long-scan-over-a-broken-link.md).
+- A relay forgets a scan after 30 s, which is a scan's default timeout, so one that takes longer cannot be made through a router's detour. At first it forgot every call after 2.5 s, which was [bug 78](bugs/bug-78-long-scan-over-a-broken-link.md).
 
 ## Pacing on detours
 

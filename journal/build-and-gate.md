@@ -67,8 +67,8 @@ Two wrong guesses were dropped after measuring. Merging the test programs would 
 
 | Failure | Cause | Now |
 |---|---|---|
-| `power_loss.py --archive` | [Bug 460](bug-460-verify-takes-overload-for-an-answer.md) | Fixed |
-| `sustained_reads.py 128` held, though listed as open | [Bug 54](bug-54-unread-answers.md) leaves its peak close to its limit | See that entry |
+| `power_loss.py --archive` | [Bug 460](bugs/bug-460-verify-takes-overload-for-an-answer.md) | Fixed |
+| `sustained_reads.py 128` held, though listed as open | [Bug 54](bugs/bug-54-unread-answers.md) leaves its peak close to its limit | See that entry |
 | `history_from_unary.py` | It lacked `TALLYDB` | It sets that itself |
 | *issuer-recover* crashed | A listing of names writes its next cursor into the map that it has just sent. If the stream had ended meanwhile, another goroutine could still be encoding that map. That is from reading: the crash was not staged again | A request is encoded before it is queued. `TestAQueuedRequestSharesNothingWithItsCaller` fails without that |
 | *issuer-reshape* | It picked a voter once, just after a split, while placement was moving replicas. Staged alone, 14 of 60 such leases were refused | Each try picks the voter anew |

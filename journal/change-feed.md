@@ -56,7 +56,7 @@ The lag cannot fall much further this way. A range's floor trails the clock by 5
   answered, so the router never learnt better. A follower now redirects a scan of the feed's that it cannot answer yet.
 - **Passing over legs' versions inside each run's cursor was quicker, and wrong.** It also passed over tombstones, so what they hid showed through. The test against the engine's
   model found it. The filter now comes after the merge.
-- **The feed began at the beginning of the books, and missed commits below it.** See [bugs.md](bugs.md#found-by-the-change-feed).
+- **The feed began at the beginning of the books, and missed commits below it.** See [bugs.md](bugs/early.md#found-by-the-change-feed).
 
 ## Left as it is
 

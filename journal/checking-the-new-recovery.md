@@ -45,7 +45,7 @@ It now compares the start time too, as the lab does.
 Bug 213: a recovery dropped the action log's entries about tokens and the cluster, even when it had lost nothing. The check that found it is the old one that every split is in the log.
 It had never run across a recovery, because the scenarios of survivors had only the plain load.
 
-[Bug 218](bug-218-confirmed-decline-stale-scan.md): a transaction with a scan and two debits was declined where it had to conflict. The ordinary loads showed it a few times in 90 scenarios.
+[Bug 218](bugs/bug-218-confirmed-decline-stale-scan.md): a transaction with a scan and two debits was declined where it had to conflict. The ordinary loads showed it a few times in 90 scenarios.
 A first scenario that aimed at it saw none in 1,446 declines. With skewed clocks, and a look-up that raises the floor of the second id, *declined-readers* saw 33 in 444.
 
 Apart from the suite, 24 recoveries were made from one or two survivors that lagged, by slow disks, broken links or a cut, under transfers, holds, references, refunds and atomic batches.

@@ -38,7 +38,7 @@ until now only a lying clock could make, and which statements, backups and SQL c
 **Declines were the hard part.** They too must reach every id, so a refusal waits until all claims are prepared. A claim can be stamped
 above the refusal, and no record may appear below its intent. Retrying until the two agree could go on for ever over a slow link. So such a
 record takes the later timestamp and says only `batch_declined`, which is true at any time. 42 of 400 seeds met this.
-That was [a bug](bug-26-batch-declined-for-no-reason.md), and the refusing row is now asked again.
+That was [a bug](bugs/bug-26-batch-declined-for-no-reason.md), and the refusing row is now asked again.
 
 ## Reversals and captures
 

@@ -2,7 +2,7 @@
 
 **Decision.** Every cursor is opaque text that holds a timestamp, its history and the kind of list that gave it. A time goes in `since`, under the rule of `at`. The feed's and the action log's `after` is refused.
 
-**Status.** Built. It closes [bug 279](bug-279-full-page-cursor.md) and [bug 394](bug-394-plain-time-has-a-mark.md), and replaces the marks of [histories.md](histories.md#getting-a-consumer-through-the-gap). The other options below were only reasoned about.
+**Status.** Built. It closes [bug 279](bugs/bug-279-full-page-cursor.md) and [bug 394](bugs/bug-394-plain-time-has-a-mark.md), and replaces the marks of [histories.md](histories.md#getting-a-consumer-through-the-gap). The other options below were only reasoned about.
 
 **Prior art.** PostgreSQL's timeline in a log position, Kafka's leader epoch beside an offset, and MongoDB's resume tokens.
 
@@ -52,4 +52,4 @@ The two kinds of mark, the pager's hunt for them, the windows that ended at one,
 
 A restore to a page's last change takes that page's cursor only if the page was full. Otherwise the cursor lies a little later, and its consumer is told to undo nothing and go on.
 
-A restored cluster's action log also has what was done to that cluster while it was blank. A reader with a blank cursor gets those entries again, and one with the parent's cursor [is sent back to them](bug-494-parents-cursor-skips-actions.md).
+A restored cluster's action log also has what was done to that cluster while it was blank. A reader with a blank cursor gets those entries again, and one with the parent's cursor [is sent back to them](bugs/bug-494-parents-cursor-skips-actions.md).

@@ -5,7 +5,7 @@
 ## The problem
 
 The coordinator had three paths: record the first refusal, wait for the claims, or wait for every row. Each feature had to pick the right one.
-Bugs [274](bug-274-sweep-declined-too-early.md), [282](bug-282-taken-reference-hidden.md) and [283](bug-283-batch-blames-later-transfer.md) came of that.
+Bugs [274](bugs/bug-274-sweep-declined-too-early.md), [282](bugs/bug-282-taken-reference-hidden.md) and [283](bugs/bug-283-batch-blames-later-transfer.md) came of that.
 
 ## Options
 
@@ -25,7 +25,7 @@ My first version told the coordinator's other local rows that they were asked al
 
 ## A row that refuses a later transfer
 
-Such a row keeps no intent, so it vouches for a batch's earlier transfers only at the timestamp of its refusal. That was first left open, as never seen. It then showed as [bug 371](bug-371-batch-blames-on-a-stale-word.md).
+Such a row keeps no intent, so it vouches for a batch's earlier transfers only at the timestamp of its refusal. That was first left open, as never seen. It then showed as [bug 371](bugs/bug-371-batch-blames-on-a-stale-word.md).
 The options were weighed by reading, and only the last was built.
 
 | Option | Why not, or at what cost |

@@ -69,8 +69,8 @@ Logging every read would close the gap, at the cost of a round of replication fo
 (audits, SQL, backups) and reads of users' keys, which transactions commit on. A range that is being written to has logged a recent timestamp anyway.
 An idle one logs one entry for each audit. The price is that a range with no majority can no longer be scanned above its last logged timestamp.
 
-That left balances and statements exposed. [A ceiling in the log](bug-27-forgotten-reads.md) has since closed the gap, and
-[a leader check](bug-29-suspended-leader.md) keeps a deposed leaseholder from answering strong reads.
+That left balances and statements exposed. [A ceiling in the log](bugs/bug-27-forgotten-reads.md) has since closed the gap, and
+[a leader check](bugs/bug-29-suspended-leader.md) keeps a deposed leaseholder from answering strong reads.
 
 ## What the seeds catch
 

@@ -2,7 +2,7 @@
 
 **Decision.** Five designs that had only been reasoned about were built and measured. None is in the product.
 
-**Status.** [five-prototypes.patch](five-prototypes.patch) applies to 302bc8ed, and has them all behind switches in the environment. **It is for measuring only:** each section says what its prototype leaves out.
+**Status.** [five-prototypes.patch](patches/five-prototypes.patch) applies to 5ebe07b8, and has them all behind switches in the environment. **It is for measuring only:** each section says what its prototype leaves out.
 Every answer of every run was checked, but no prototype met a fault, the simulator or the unit tests.
 
 | Design | Switches | Result | Why it stayed out |
@@ -58,7 +58,7 @@ To ship it, each id would also have to be looked for under its old key, for good
 
 ### Keeping the payer's lease still
 
-In the four worst of the product's ten runs, the payer's calls changed nodes in the first seconds. I guessed that balancing had moved the lease, and [tried a rule](five-prototypes-lease.patch), on 4fb17b39, that moves the node's other leases instead.
+In the four worst of the product's ten runs, the payer's calls changed nodes in the first seconds. I guessed that balancing had moved the lease, and [tried a rule](patches/five-prototypes-lease.patch), on 4fb17b39, that moves the node's other leases instead.
 
 | Six alternating pairs, at 150,000 a second | p99, ms | Runs in which the calls changed nodes |
 |---|---|---|

@@ -6,7 +6,7 @@ drives `Deserialize` to learn a type's shape.
 
 ## The problem
 
-The encoding is positional, and no test held stored bytes. So one format number twice covered several encodings ([169](bug-169-one-format-two-encodings.md), [199](bug-199-another-format-taken-for-damage.md)).
+The encoding is positional, and no test held stored bytes. So one format number twice covered several encodings ([169](bugs/bug-169-one-format-two-encodings.md), [199](bugs/bug-199-another-format-taken-for-damage.md)).
 And the work on lost disks was about to change a range's state, its commands, the store's records and the directory's rows, all of which 0.1.0 had stored.
 
 ## Converting

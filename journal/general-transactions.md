@@ -85,7 +85,7 @@ read of every list that could have been in the range.
 
 ## Wrong guesses
 
-- That the existing limits on requests would also bound bytes. They did not; see [bugs.md](bugs.md).
+- That the existing limits on requests would also bound bytes. They did not; see [bugs.md](bugs/early.md).
 - That it did not matter if a key that was read changed just below a decline's timestamp. I saw the gap while designing
   and left it, and the replay did not look at declines. The outside check did; now both are mended.
 - That every history would give the cycle checker something to say. In one seed so little committed that it found no

@@ -3,7 +3,7 @@
 **Decision.** A restore or a recovery leaves a *gap* in every range's descriptor. A moment in a gap is refused unless the request names the history. Libraries and SQL sessions keep to the first history
 that they saw. A feed's cursor carries its cluster's mark in its last six digits.
 
-**Status.** Built, but the marks have since given way to [opaque cursors](cursors.md). It closes [bug 191](bug-191-one-timestamp-two-histories.md) and [bug 200](bug-200-cursor-beyond-a-restore.md). The options below were reasoned about, and only the chosen ones were built.
+**Status.** Built, but the marks have since given way to [opaque cursors](cursors.md). It closes [bug 191](bugs/bug-191-one-timestamp-two-histories.md) and [bug 200](bugs/bug-200-cursor-beyond-a-restore.md). The options below were reasoned about, and only the chosen ones were built.
 
 **Prior art.** PostgreSQL's timelines, and their history files. Kafka's leader epochs, with which a consumer learns that the log was truncated under it. etcd's revision bump after a restore, and the 410 that Kubernetes gives a watch.
 
@@ -46,7 +46,7 @@ The mark also answers a question that a gap cannot. The usual order is to restor
 We did not refuse every unmarked timestamp after a fork, which would be airtight: a restored cluster could then never again take `at` from a plain program.
 
 We first marked full pages too, wherever there was room. Two tests of the archive then found that a restored cluster gave another page than its original, and a restore to a page's last change would have refused that page's cursor.
-So outside a gap a full page still ended with its last change, until [bug 279](bug-279-full-page-cursor.md) solved both. [Bug 357](bug-357-page-over-its-limit.md) then gave full pages a denser mark.
+So outside a gap a full page still ended with its last change, until [bug 279](bugs/bug-279-full-page-cursor.md) solved both. [Bug 357](bugs/bug-357-page-over-its-limit.md) then gave full pages a denser mark.
 
 Six digits: a chance of one in a million that a stranger's timestamp passes, against 1 ms of rounding. Marks are not checked on `at`, where a busy reader would meet that chance daily.
 A statement's or the action log's cursor is an entry's own timestamp, and has no digits to spare. It passes in a gap if that entry exists, since an account's history survives as a prefix.

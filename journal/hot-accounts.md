@@ -46,7 +46,7 @@ intent in doubt holds up the settling of all behind it. They still commit, but t
 **What failed.** The timeline was first a `VecDeque`, because intents arrive nearly in order and leave
 from the front. Under overload they pile up, and commits land in the middle of the pile: the node's
 thread spent 43% of its time in `memmove`, which made the pile grow. Since b1f7910 it is a `BTreeMap`.
-[bugs.md](bugs.md) tells how a new leaseholder once met the same pile.
+[bugs.md](bugs/early.md) tells how a new leaseholder once met the same pile.
 
 ## Timestamps that are unique but not increasing
 

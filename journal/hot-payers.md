@@ -42,7 +42,7 @@ My guess had been that keeping the records beside the row would be enough. It ga
 
 ## Two other costs of a cold start
 
-**The backfill of pointers** for [bug 201](bug-201-one-id-charged-twice.md) runs on a new cluster too, and each transfer takes a slow way in until it ends. It waited 3 s to take over from a scan that nobody had begun.
+**The backfill of pointers** for [bug 201](bugs/bug-201-one-id-charged-twice.md) runs on a new cluster too, and each transfer takes a slow way in until it ends. It waited 3 s to take over from a scan that nobody had begun.
 It then waited for each range's safe time in turn, and read all that had come meanwhile. It now starts at once, and takes all its timestamps then. The first 5 s of the standard mix at 250,000 a second went from a p99 of 1,471 ms to 63.
 One later lab of two still refused 18,000 transfers, when it was offered 350,000 a second straight after its accounts were opened. A cluster that knew it had never held format 9 would need no scan.
 

@@ -28,6 +28,6 @@ in a card ledger every capture pays the same settlement account.
 
 An expiry is no line in the feed. A hold that expired last year must not keep money from the lines after it, yet one that was captured must last until its capture is sent, perhaps after an interruption. The first pass
 finds each hold's last line. Until then the hold lasts 30 days, and that line gives it what is left of its real life.
-Retries are [told the old expiry](bug-376-import-retry-false-expiry.md), and [nothing revives a hold](bug-378-hold-expires-between-imports.md) that has run out between two files.
+Retries are [told the old expiry](bugs/bug-376-import-retry-false-expiry.md), and [nothing revives a hold](bugs/bug-378-hold-expires-between-imports.md) that has run out between two files.
 
 We first let all holds on one account go side by side, since each had succeeded. The first test showed the mistake: a hold may use the money of one that has expired.

@@ -64,7 +64,7 @@ What limited a real cluster of small ranges was something else. 25 real nodes sp
 
 Connections between nodes were never closed, so they tended to all pairs: a node of 400 had 111 after a little load, and more with time. One that has sent nothing for a minute or two is now closed.
 The difficulty is that a killed process closes its sockets just as cleanly, and routers rely on that hint to fail over at once. A message of farewell would tell the two apart, but so does the silence before: an end
-after half a minute without a frame raises no alarm. A frame that crosses the closing is lost, as any frame may be. The test of this found [a bug](bug-227-claim-outlives-connection.md).
+after half a minute without a frame raises no alarm. A frame that crosses the closing is lost, as any frame may be. The test of this found [a bug](bugs/bug-227-claim-outlives-connection.md).
 
 ## The audit
 

@@ -9,7 +9,7 @@ whose last promise of a lease bore a count as high. `range/src/leader_checks.rs`
 
 ## The problem
 
-The fix of [bug 29](bug-29-suspended-leader.md) gave each range its own checks. With 13 leases on a node, a turn with reads sent 52 messages and got 52 back. Each woke a replica, and each answer
+The fix of [bug 29](bugs/bug-29-suspended-leader.md) gave each range its own checks. With 13 leases on a node, a turn with reads sent 52 messages and got 52 back. Each woke a replica, and each answer
 had a quorum counted. An unsafe prototype had put that at 2 µs of a transfer's 75.
 
 ## The options
@@ -40,12 +40,12 @@ That is within the noise, as 2 µs would be. What is certain is the count of mes
 
 ## What failed, or was not built
 
-- **Answering on the thread that reads frames.** [An unsafe prototype](leader-checks.patch) bounds the gain, since it reports no defection and no clock. At 200,000 a second on 29 shared cores, in one run each, the median read took
+- **Answering on the thread that reads frames.** [An unsafe prototype](patches/leader-checks.patch) bounds the gain, since it reports no defection and no clock. At 200,000 a second on 29 shared cores, in one run each, the median read took
   9.7 ms with it and 9.2 without, and those threads took 2.2 cores against 1.8. I had expected to save 1 ms. Under [heavy load](one-rule-for-batching.md) an answer waits for no slot anyway, and the quickest two of four peers
   are seldom both in a long turn. Under a light load it would double the packets.
 - **Logging the ceiling as soon as a read is held,** so that the two waits overlap. It saves a round trip for the first read of an idle range. `an_abort_that_rests_on_the_lease_is_caught` then
   stopped catching its planted bug, on all 17 world seeds: the deposed leader no longer answered at all. A leader that may be deposed should log nothing for a read, since such an entry can
-  [spoil an election](bug-97-deaf-leader-spoils-election.md).
+  [spoil an election](bugs/bug-97-deaf-leader-spoils-election.md).
 - **One ceiling for each pair of nodes.** A range that is being read logs a ceiling at most every 0.6 s, and no read but the first waits for it. Under load that is one entry in 200. A ceiling for a pair would have to
   outlive wiped disks and follow replicas as they move, and a recovery reads it from the range's log. That would be a second replicated log.
 - **Reading first, and holding the reply until the check ends.** A row's load and its intents would then overlap with the check, for about 3 ms at the tail, by estimate. But the answer also checks the leader's clock, and the

@@ -71,7 +71,7 @@ Under a heavy load a node now takes at most two turns in a slot. At 200,000 a se
 ## What failed, or was not built
 
 - **Only three of five nodes syncing,** by turns. I expected to save two fifths of the log's CPU, and saved next to nothing, for a reason that I did not find. It also leaves a round no slack for a slow disk.
-  [light-load.patch](light-load.patch) has it, with the other settings of the table.
+  [light-load.patch](patches/light-load.patch) has it, with the other settings of the table.
 - **The node's thread doing its own reads and writes of sockets.** Packing gets most of that gain with none of the code: what is left of a hand-over is a context switch.
 - **Delaying a lab's frames at the receiver,** which would save a timer in each slot. It would make only the lab cheaper, and cheaper than a real network.
 - **Letting an entry that nobody waits for ride with the next.** By arithmetic that is a sixth of the entries, and about 4% of the CPU.

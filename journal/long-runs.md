@@ -58,7 +58,7 @@ more. Each is then made anew and filled, which writes it twice, and slows the fl
 That the run met this is a guess, from its bytes. I tried ten, and took it back. Two tests of the log failed, which count on when a purge comes and on how much it copies,
 and there was no measured gain to set against that. Twelve would also put off the first reuse, from the twelfth file to the sixteenth.
 
-To keep deleted files as spares does neither, and [long-runs.patch](long-runs.patch) does that. **It gained nothing that showed.** In the runs above, filling wrote 31 to 35 bytes for a transfer with it, and 34 to 38 without,
+To keep deleted files as spares does neither, and [long-runs.patch](patches/long-runs.patch) does that. **It gained nothing that showed.** In the runs above, filling wrote 31 to 35 bytes for a transfer with it, and 34 to 38 without,
 nearly all for the first dozen files. The two worst runs were without it, but the disk was given no more in them. It may matter in longer runs. It has not been through power cuts.
 
 With eight, a busy node's log and mirror take about 1.6 GB, whatever the size of its data.

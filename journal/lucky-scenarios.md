@@ -18,8 +18,8 @@ Every scenario ran on world seed 0 alone. Any change to the protocol gives that 
 | `a_repaired_replica_waits_for_its_log_to_be_written` | 5 of 400, and it missed its bug on 3 of 16 | The slow log filled the leader's window of appends, and so stopped short of the snapshot | The snapshot is held up while entries commit. It catches its bug on 400 of 400. The old load stays, as `a_replica_whose_log_is_slow_is_repaired_under_load` |
 | `a_node_of_an_earlier_cluster_with_the_same_name_does_no_harm` | Seed 1 | Its second world always had that seed, so both clusters were founded in the same nanosecond, and had one id | The new cluster is founded a little sooner, and then a little later |
 | `the_repair_of_a_replica_destroys_no_history_whose_file_was_damaged` | 2 of 16 | The bad block was also a neighbouring range's, which first read it in the closing comparison, and was repaired just after | Every replica reads all that it holds before that |
-| `a_leader_that_can_receive_but_not_send_is_soon_replaced` | 4 of 16 | [Bug 95](bug-95-mute-leader.md) | The test is unchanged |
-| `a_leader_that_can_send_but_not_receive_is_soon_replaced` | 3 of 16 | [Bug 97](bug-97-deaf-leader-spoils-election.md) | The test is unchanged |
-| `a_chain` | 4 of 48 | [Bug 98](bug-98-overtaken-relayed-call.md) | The test is unchanged |
+| `a_leader_that_can_receive_but_not_send_is_soon_replaced` | 4 of 16 | [Bug 95](bugs/bug-95-mute-leader.md) | The test is unchanged |
+| `a_leader_that_can_send_but_not_receive_is_soon_replaced` | 3 of 16 | [Bug 97](bugs/bug-97-deaf-leader-spoils-election.md) | The test is unchanged |
+| `a_chain` | 4 of 48 | [Bug 98](bugs/bug-98-overtaken-relayed-call.md) | The test is unchanged |
 
 The other planted bugs are still looked for in random runs. Each is caught by about one run in six or more, and gets 50 or 200 runs.

@@ -24,7 +24,7 @@ Only the last was built.
 | **A summary, and a log in the account's own history** | A reader who falls between an expiry and the next write, and is not at the leaseholder, reads about one version for each hold |
 
 The history won because everything already carries it. Merges, snapshots, backups, restores to a moment and recovery needed no change, and nor did the transactions that clients build.
-I thought the same of splits and the archive, which was [bug 220](bug-220-holds-needed-the-archive.md).
+I thought the same of splits and the archive, which was [bug 220](bugs/bug-220-holds-needed-the-archive.md).
 
 ## What shaped it
 
@@ -48,7 +48,7 @@ Placing the 100,000 took 9 s, from Python. A capture took 21 ms, and the first a
 
 ## Left
 
-A request that asks the leaseholder's index would make a page of the listing cheap. Indexes share [a budget](bug-385-indexes-of-holds.md), and a row with no room for one [searches its history](bug-409-pools-wait-too-long.md) instead.
+A request that asks the leaseholder's index would make a page of the listing cheap. Indexes share [a budget](bugs/bug-385-indexes-of-holds.md), and a row with no room for one [searches its history](bugs/bug-409-pools-wait-too-long.md) instead.
 A split drops the index with its tenure, so captures on a busy pool wait for a rebuild each time.
 
 ## Checking it
@@ -67,4 +67,4 @@ After each step below, a model was compared with present and past balances (also
 - Restores of a backup that names the archive's files, of an incremental one to an earlier moment, and of 0.1.0's.
 
 Nothing was wrong. An account with 30 holds could not be closed until they had expired. One SQL count was 30 above the model's, which left that account out.
-No step ran during writes, and no range was large enough to split by size. Reading the code found [bug 221](bug-221-a-read-counted-later-holds.md).
+No step ran during writes, and no range was large enough to split by size. Reading the code found [bug 221](bugs/bug-221-a-read-counted-later-holds.md).

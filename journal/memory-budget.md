@@ -8,7 +8,7 @@
 
 ## The problem
 
-[Bug 54](bug-54-unread-answers.md) was mended one stage at a time. Each stage got a counter and a guard type of its own, and nothing bounded their sum. With the caches, the limits came to
+[Bug 54](bugs/bug-54-unread-answers.md) was mended one stage at a time. Each stage got a counter and a guard type of its own, and nothing bounded their sum. With the caches, the limits came to
 138% of a default node's memory, and to 153% of one of 1 GiB. On a node of 128 MiB, the floors of the budgets for reads alone were 123 MiB.
 
 ## Options
@@ -29,4 +29,4 @@ Only what a child holds beyond its reserve touches the parent's counter, so ordi
 The caches and all these budgets, filled together, now come to 106% of a node of 1 GiB or more, and to no more than 100% of one from 128 MiB up. The archive's cache, the feed's, and strangers' connections
 are beside that, as they were. These are sums of limits, which the tests in `crates/io/server/src/config/memory.rs` take by filling every budget.
 
-That did not close [bug 54](bug-54-unread-answers.md#still-open) for the smallest nodes. I had expected it to, and had left out what an idle node takes.
+That did not close [bug 54](bugs/bug-54-unread-answers.md#still-open) for the smallest nodes. I had expected it to, and had left out what an idle node takes.

@@ -62,4 +62,4 @@ The worst second afterwards, at 148 ms, came before any pause.
 ## Attempts to break it
 
 A second reading of the code followed a vote through a change of either leaseholder, the recovery of its staging record, late copies of each message, and deposed tenures. It found no way to lose a commit.
-It did find a wrong answer, [bug 221](bug-221-a-read-counted-later-holds.md). None of those faults was run on real nodes.
+It did find a wrong answer, [bug 221](bugs/bug-221-a-read-counted-later-holds.md). None of those faults was run on real nodes.

@@ -5,7 +5,7 @@ What format 9 stored got its pointers from one background scan, and account by a
 
 ## The problem
 
-[Bug 201](bug-201-one-id-charged-twice.md): an id belonged to the lowest debited account, which in a conversion is a currency pool. The same id through another pool charged the customer again.
+[Bug 201](bugs/bug-201-one-id-charged-twice.md): an id belonged to the lowest debited account, which in a conversion is a currency pool. The same id through another pool charged the customer again.
 
 ## Options
 
@@ -70,7 +70,7 @@ Only nodes may write pointers, so the wait moved from the Rust client into the n
 Once a node has seen the scan done, a request costs it two loads from memory. A node that starts learns that from a stale read, so that a range with no majority holds up no payment elsewhere.
 
 Old declines get no pointers. Before the upgrade, sending a declined id through another pool was allowed, and a pointer to the decline would hide the commit. A second scan could add them where no commit has the id.
-But a decline leaves nothing in an account's history, so no fill can find one, and the same request would commit or conflict by how far that scan had got. A decline has charged nobody, so we kept the rule that does not depend on time. [Bug 388](bug-388-old-decline-frees-its-id.md) later added that scan.
+But a decline leaves nothing in an account's history, so no fill can find one, and the same request would commit or conflict by how far that scan had got. A decline has charged nobody, so we kept the rule that does not depend on time. [Bug 388](bugs/bug-388-old-decline-frees-its-id.md) later added that scan.
 
 ## Checking it
 

@@ -6,7 +6,7 @@
 ## The problem
 
 Release 0.1.0 took an id only under its payer. The [online backfill](one-id-for-each-account.md#what-format-9-stored) served writes while it ran, and filled in single accounts from their histories when a request needed them.
-An account's history has no declines, and no captures that took nothing from it. So a rival could take an old decline's id ([388](bug-388-old-decline-frees-its-id.md)), and a tenant's scans lacked old captures ([419](bug-419-tenants-scans-lack-a-capture.md)).
+An account's history has no declines, and no captures that took nothing from it. So a rival could take an old decline's id ([388](bugs/bug-388-old-decline-frees-its-id.md)), and a tenant's scans lacked old captures ([419](bugs/bug-419-tenants-scans-lack-a-capture.md)).
 
 | Option | Why not, or at what cost |
 |---|---|
@@ -32,7 +32,7 @@ For all other books the scan gets a bound, above all that format 9 can have stor
 | Absent, and the books are blank | None. The first write stores that they need no scan. Until then nothing is written, since only blank books can be restored into |
 | Absent | The clock, or the end of the last restore's gap if that is later, since a backup can be ahead of the clocks |
 | Of format 10 or 11 | The row's **first** version, which those wrote as soon as the books had an account |
-| Stored in a recovery's gap | The same bound again, from the first pass on ([bug 256](bug-256-recovery-loses-the-backfill.md)) |
+| Stored in a recovery's gap | The same bound again, from the first pass on ([bug 256](bugs/bug-256-recovery-loses-the-backfill.md)) |
 
 The first design took the row's last version. But format 11 wrote the row again, at the end of its pass for declines. Books that format 10 began would then have waited for a scan of all their time under that format.
 
@@ -44,7 +44,7 @@ Letting them pass in that case was weighed. For books of 0.1.0 it would bring bu
 
 ## The scan
 
-One node works, and stores a heartbeat with the lowest unfinished key, as before ([bug 300](bug-300-scan-never-ends.md)). It reads 32 ranges at once, so a takeover repeats at most the work in those, unless a range had failed and the others had gone on.
+One node works, and stores a heartbeat with the lowest unfinished key, as before ([bug 300](bugs/bug-300-scan-never-ends.md)). It reads 32 ranges at once, so a takeover repeats at most the work in those, unless a range had failed and the others had gone on.
 A list of all unfinished ranges would repeat less, but would make the row grow with the cluster.
 
 Two passes are needed, so that a commit that debited an account gets an id there before a decline does. The first pass keeps the records that the second needs, up to 16 MiB. The second then reads nothing, unless another node has taken over.

@@ -2,7 +2,7 @@
 
 **Decision.** `init` and `recover` draw a cluster's name, and no command accepts one for a new cluster. Each writes the first ranges to a few disks while no node runs. The other voters copy them under a *licence*, which every disk gives up before the range serves. Nothing goes on in place after a lost majority, and a cluster of one never grows.
 
-**Status.** In use. It replaces enrolment, revivals, branches, version vectors, ancestry and joins, and closes bugs [1](bug-01-lone-founder-copy.md), [7](bug-07-second-init.md), [17](bug-17-two-ranges-serve-one-account.md), [139](bug-139-second-cluster-on-slow-clocks.md) and [144](bug-144-earlier-try-takes-over.md).
+**Status.** In use. It replaces enrolment, revivals, branches, version vectors, ancestry and joins, and closes bugs [1](bugs/bug-01-lone-founder-copy.md), [7](bugs/bug-07-second-init.md), [17](bugs/bug-17-two-ranges-serve-one-account.md), [139](bugs/bug-139-second-cluster-on-slow-clocks.md) and [144](bugs/bug-144-earlier-try-takes-over.md).
 
 **Prior art.** etcd's `snapshot restore`, which makes a new cluster with a new id; CockroachDB's `debug recover`, which rewrites descriptors offline; its closed timestamps.
 

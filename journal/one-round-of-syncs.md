@@ -10,7 +10,7 @@ show that a torn last entry cannot be told from a damaged one, if either may lea
 
 ## The problem
 
-The fix of [bug 102](bug-102-damaged-framing-costs-a-store.md#the-last-batch-after-a-power-cut) made each write wait for four syncs in two rounds. With the second round taken
+The fix of [bug 102](bugs/bug-102-damaged-framing-costs-a-store.md#the-last-batch-after-a-power-cut) made each write wait for four syncs in two rounds. With the second round taken
 off the path, unsafely, the p99 at 100,000 transfers a second fell from 44 to 71 ms to 25.
 
 That entry argued that one round cannot do, since whatever damage leaves, a torn write can leave too. But a torn write does not leave any bytes. Each sector is wholly old or
@@ -55,7 +55,7 @@ On 32 quiet cores, with five nodes and 5 million accounts, timed alternately thr
 - It assumes that a disk writes 512 bytes whole. One that does not can make a torn write look like damage, which costs the store its id and loses nothing.
 - A power cut amid a write, *and* damage to the only copy that shows the tear, now counts as damage to the log's end.
 - The marker's count is still written each time, but not synced. So if a file and its mirror are both put back, and the marker is not, a power cut can hide the last half minute of that.
-  To put the marker back with them always hid all of it: that is [a rollback](bug-08-rolled-back-volumes.md).
+  To put the marker back with them always hid all of it: that is [a rollback](bugs/bug-08-rolled-back-volumes.md).
 
 ## Tests
 
@@ -87,4 +87,4 @@ had been written. Up to two more such faults came during the recovery. After eac
 Both salvages were on volumes mounted with `data=writeback,discard`, and in both the log's oldest files were all zeros. With those two options, ext4 discards a deleted file's blocks before the deletion is durable.
 With no node running, a file that was deleted just before a cut came back as zeros five times of five, and came back whole with either option alone, or neither.
 
-Cuts during the first start after an upgrade found [bug 222](bug-222-sync-marker-torn-as-it-grows.md). The rig tears by pages, not sectors, and no other file system was tried.
+Cuts during the first start after an upgrade found [bug 222](bugs/bug-222-sync-marker-torn-as-it-grows.md). The rig tears by pages, not sectors, and no other file system was tried.

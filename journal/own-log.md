@@ -93,7 +93,7 @@ With 640 ranges at 100,000 a second, a replica wrote 405 bytes and the log took 
 - The kernel takes its time to destroy a context of `io_submit`. So a process that is killed keeps its sockets and its lock for longer: 69 to 80 ms on a busy machine, against 8 to 14. Elections go by heartbeats, and do not wait for that.
 - A commit index that needs no sync waits in memory for the next batch, so a killed process loses it. The store's mark is written twice a second.
 - The last log's marker had a count, never synced, which showed a file and its mirror that were both put back. Within one segment this log does not see that. The boot token, the copy guard's mark and the peers' marks do.
-- A free file is not checked before it is reused, though a start that finds any damage [gives them all up](bug-500-repair-leaves-damage.md). If one copy of it has rotted, and the other is then lost too, a start cannot see where the log ends, and the store takes a new id.
+- A free file is not checked before it is reused, though a start that finds any damage [gives them all up](bugs/bug-500-repair-leaves-damage.md). If one copy of it has rotted, and the other is then lost too, a start cannot see where the log ends, and the store takes a new id.
 
 ## Tests
 
@@ -112,7 +112,7 @@ by it, and converted by the new. All gave the same outlines, the same entries an
 
 ## A second reader's check
 
-It found [bug 500](bug-500-repair-leaves-damage.md). These held, in one run each on debug builds:
+It found [bug 500](bugs/bug-500-repair-leaves-damage.md). These held, in one run each on debug builds:
 
 - Three nodes of 2fc6029d were killed under load and upgraded, once with one copy of each old log damaged. Six rounds of kills amid splits followed, or of power cuts, with one copy of every file damaged.
 - An old log of 1.6 GB was converted after its first purge. A conversion and a repair each met a full disk at six levels, and went on once there was room.

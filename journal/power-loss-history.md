@@ -36,6 +36,6 @@ Commit `b1f7910`, except where another is named. The summaries, with each second
 | One node paused for 5 s | **Commits ran at about half speed until it ended, and the slowest waited out their 5 s** | **The same** |
 
 The pause cost so much because two nodes had not yet caught up after the partition, which was
-[a bug](bugs.md). On `dfa6401`, which fixes it, the slowest commit through the pause took 1.5 s.
+[a bug](bugs/early.md). On `dfa6401`, which fixes it, the slowest commit through the pause took 1.5 s.
 A node's return should cost nothing, but still took up to 1.5 s there, and caused some refusals.
 With slow disks, the hostile mix took 10 s or more to work off the backlog of a whole restart.

@@ -45,7 +45,7 @@ Three things were not obvious (`range/src/node_ceiling.rs`):
 - A call is addressed to a position, so the router takes it through failovers and round broken links. The answer lists the node's leases, so the consumer needs no directory.
 - All safety is in the consumer's span frontier, which takes a piece only where it joins on to what has been read. So nothing needs to know of splits, merges or moves.
 - A range whose log has no timestamp above the cursor is not scanned. A scan that is large, slow, refused or archived is left to the consumer, so the node has one way out for every trouble.
-- Calls outlive the read that made them. That is what ended [bug 71](bug-71-feed-beside-idle-consumers.md).
+- Calls outlive the read that made them. That is what ended [bug 71](bugs/bug-71-feed-beside-idle-consumers.md).
 - A consumer's call does not count as activity, so an idle node goes on ticking once for each heartbeat.
 
 ## Measured

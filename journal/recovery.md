@@ -3,7 +3,7 @@
 **Decision.** Nothing goes on in place. With every node stopped, `tallydb recover` relabels the surviving disks as a new cluster, under a new name. All reshaping is done offline, from one plan.
 The new cluster is shut until a cross-check shows that no transaction is torn. If one is, it never opens, and gives a backup as of one cut.
 
-**Status.** In use. It closes bugs [17](bug-17-two-ranges-serve-one-account.md), [144](bug-144-earlier-try-takes-over.md) and [157](bug-157-torn-by-survivors.md). It has been run only on small clusters.
+**Status.** In use. It closes bugs [17](bugs/bug-17-two-ranges-serve-one-account.md), [144](bugs/bug-144-earlier-try-takes-over.md) and [157](bugs/bug-157-torn-by-survivors.md). It has been run only on small clusters.
 
 **Prior art.** CockroachDB's loss-of-quorum recovery has the same three steps, in place and with no check of transactions. etcd's `snapshot restore` makes a new cluster id.
 
@@ -38,7 +38,7 @@ and is ranked by those, key by key. A second wrong guess was to rank two logs of
 
 Keys whose newest range has no replica left come from any older replica that has them, under a new id if need be. The old design refused that, and the operator needed a backup.
 
-A range has lost nothing if most of its voters were inspected, on stores that it had admitted and that their boot tokens prove ([bug 214](bug-214-snapshots-pass-for-a-majority.md)). That fails for a range that is subsumed, whose neighbour may have served its keys since. Any other range may lack what came after its closed timestamp.
+A range has lost nothing if most of its voters were inspected, on stores that it had admitted and that their boot tokens prove ([bug 214](bugs/bug-214-snapshots-pass-for-a-majority.md)). That fails for a range that is subsumed, whose neighbour may have served its keys since. Any other range may lack what came after its closed timestamp.
 
 ## Replicas that were not chosen
 
@@ -53,7 +53,7 @@ These were only reasoned about. `lab recover` kills all nodes together to keep t
 ## The directory begins empty
 
 It may have gone back in time with its routes, grants of lanes and tokens, and it may be gone altogether. Founding it anew handles all of that in one way, and it refills from the nodes' reports.
-The price is that every token must be made again, and that orders to decommission are forgotten. Its rows of the action log [are kept](bug-213-recovery-drops-actions.md).
+The price is that every token must be made again, and that orders to decommission are forgotten. Its rows of the action log [are kept](bugs/bug-213-recovery-drops-actions.md).
 
 ## A log without its engine
 
@@ -97,5 +97,5 @@ The first runs of the sweep also found that a server refused the gate's scans of
 
 - Nodes that were named as lost, and are only cut off, go on as the old cluster. The new one takes nothing from them. An application that reaches both, and names no history, gets answers from both.
 - A torn cluster needs a full restore. Truncating the engine at the cut would be much quicker.
-- A transaction that only read users' keys, within a range's last unclosed moments, keeps a sound cluster shut ([bug 193](bug-193-payment-on-a-lost-write.md)).
+- A transaction that only read users' keys, within a range's last unclosed moments, keeps a sound cluster shut ([bug 193](bugs/bug-193-payment-on-a-lost-write.md)).
 - A range that lost nothing is checked as if it had, once most of its machines have rebooted. So it too can set the cut, or cast doubt on readers of users' keys.

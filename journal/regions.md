@@ -20,7 +20,7 @@ A transfer across ranges is a prepare to the payee's leaseholder, a round to its
 | In one region | 2 | 12 | 14 | 62 |
 
 So the time to a quorum is not enough: it cannot tell the last two rows apart, and after a region is lost it tells nothing. One round trip is the least for a commit that must outlive a region.
-A strong read needs one too, since a leader must ask a quorum, [whatever its clock says](bug-29-suspended-leader.md).
+A strong read needs one too, since a leader must ask a quorum, [whatever its clock says](bugs/bug-29-suspended-leader.md).
 
 ## Options
 
@@ -56,7 +56,7 @@ In the simulator, the slowest commit takes under 24 ms with all three regions. W
 ## Reads of a busy account: not done
 
 A strong read of the merchant takes four rounds to a quorum, one after another: the leader check; the prepare of an intent that came just then; that transfer's record; and the entry that settles it.
-So its p99 cannot be under 48 ms at this distance, and the aim was 50. [regions-reads.patch](regions-reads.patch), which applies to 7afb07b3, tries to take two rounds away.
+So its p99 cannot be under 48 ms at this distance, and the aim was 50. [regions-reads.patch](patches/regions-reads.patch), which applies to 7afb07b3, tries to take two rounds away.
 
 | In the simulator, at 1,000 credits a second | Slowest read, ms |
 |---|---|

@@ -7,8 +7,8 @@ The import of a later export, and of a plain feed, is withdrawn.
 
 ## The problem
 
-`import` took any lines in the feed's form, into any books. A file without the old outcomes let retries run again ([bug 273](bug-273-retry-after-import.md)), and a hold could run out between two files
-([bug 378](bug-378-hold-expires-between-imports.md)). Each patch guessed at what an earlier file had done, and bred another bug ([260](bug-260-import-later-export.md), [410](bug-410-late-expiry-declines-a-hold.md)).
+`import` took any lines in the feed's form, into any books. A file without the old outcomes let retries run again ([bug 273](bugs/bug-273-retry-after-import.md)), and a hold could run out between two files
+([bug 378](bugs/bug-378-hold-expires-between-imports.md)). Each patch guessed at what an earlier file had done, and bred another bug ([260](bugs/bug-260-import-later-export.md), [410](bugs/bug-410-late-expiry-declines-a-hold.md)).
 Three more files went in with no warning: a plain feed followed by an export's tail, an export without its `record` lines, and the export of books with users' keys, which lost those keys.
 
 ## The seal
@@ -35,7 +35,7 @@ It then writes one row by compare-and-swap (`ledger/src/imported/origin.rs`), wh
 The import's last write marks the row as finished. Until then the books give no export, which would pass a part off as a whole, and take no file of the user's, which could spend what later lines need.
 Afterwards the same export writes nothing, unless the mark lies in a recovery's gap.
 
-At first clients were not shut out meanwhile, since that seemed to need a state in every range. It does not: [the same row does it](bug-496-retry-during-import.md).
+At first clients were not shut out meanwhile, since that seemed to need a state in every range. It does not: [the same row does it](bugs/bug-496-retry-during-import.md).
 
 ## Users' keys
 

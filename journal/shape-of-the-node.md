@@ -103,4 +103,4 @@ Reports, route look-ups and the installing of snapshots are still `Node`'s, sinc
 
 The seal's withdrawal went on to unseal after it had failed to write the blank mark, and the obvious mend was to stop there.
 But a sealed directory is trusted more than an unsealed one, so that would have made it worse. The two steps had to become one:
-see [bugs.md](bugs.md).
+see [bugs.md](bugs/early.md).

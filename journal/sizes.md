@@ -8,7 +8,7 @@
 
 ## The problem
 
-A message over 64 MiB broke its connection, and each piece of code that could make a large one had a check of its own. [bugs.md](bugs.md) lists three
+A message over 64 MiB broke its connection, and each piece of code that could make a large one had a check of its own. [bugs.md](bugs/early.md) lists three
 that had been forgotten. Sending the largest legal requests found three more: the records of declines, the prepares of wide transfers, and
 records in relayed replies. No seed could have found any of them, since the simulator's network had no limit.
 

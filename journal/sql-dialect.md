@@ -44,4 +44,4 @@ The first guess was that only functions differ, and that the relational part cou
 | A NULL interval, in binary (`arrow-pg`) | Zero | Encoded by us |
 
 An allow-list bounds the functions, but not their combinations in DataFusion's optimizer. Random queries showed that those
-were often wrong, so [the optimizer has an allow-list too](bug-38-false-unique-key.md).
+were often wrong, so [the optimizer has an allow-list too](bugs/bug-38-false-unique-key.md).

@@ -60,8 +60,8 @@ On a8832014, 103,000 new random queries were compared with PostgreSQL 15, and no
 The one that differed is PostgreSQL 15's own fault, in sorting after grouping sets. On 4ba760e, 3,000 queries of the first generator gave 5 wrong answers,
 and ended 32 sessions.
 
-A generator finds only what it can write. Queries that were written by hand after that run still found [bug 127](bug-127-operands-of-mixed-types.md),
-and more of [bug 124](bug-124-scopes-and-syntax.md). The long run has not been repeated since their fixes.
+A generator finds only what it can write. Queries that were written by hand after that run still found [bug 127](bugs/bug-127-operands-of-mixed-types.md),
+and more of [bug 124](bugs/bug-124-scopes-and-syntax.md). The long run has not been repeated since their fixes.
 
 ## The build
 

@@ -108,7 +108,7 @@ rather than cores should have it, for its oldest runs.
 - I expected that allowing more sorted runs would cut the bytes written once there were many tiers.
   With 64 MiB, where a minute makes hundreds of flushes, it changed nothing.
 - I expected checksums to be enough to detect damage. Both libraries take damage near the end of a
-  file for a torn write and silently go back in time; see `sync_marker.rs`, and [bugs.md](bugs.md).
+  file for a torn write and silently go back in time; see `sync_marker.rs`, and [bugs.md](bugs/early.md).
 
 ## Not tried
 

@@ -2,7 +2,7 @@
 
 **Decision.** Each store has a random id, and each range's log says which store holds each member's replica. Any other store is a newcomer to that range until the log admits it.
 
-**Status.** In use. It replaces the node-wide recovery of [lost-disks.md](lost-disks.md). The roll call now gates only `/readyz`, and not for new nodes. An id now lasts [one boot](boot-tokens.md), which also changed the quorum rule. Since [bug 5](bug-05-forgetful-majority.md), a known copy loses its lineage, and since [bug 2](bug-02-replaced-process.md), receivers judge stores too.
+**Status.** In use. It replaces the node-wide recovery of [lost-disks.md](lost-disks.md). The roll call now gates only `/readyz`, and not for new nodes. An id now lasts [one boot](boot-tokens.md), which also changed the quorum rule. Since [bug 5](bugs/bug-05-forgetful-majority.md), a known copy loses its lineage, and since [bug 2](bugs/bug-02-replaced-process.md), receivers judge stores too.
 
 **Prior art.** CockroachDB's and TiKV's store ids; Kafka's directory ids for KRaft voters (KIP-853), where a voter is a node id and the id of its disk.
 

@@ -32,9 +32,9 @@ Now the memo does not know, and the cross-check hashes a reference without its n
 
 ## What is left
 
-At first, an unconfined token and a tenant that gave one name, or one reference, at the same moment both succeeded. We thought that a condition on the common row would show another's account in its refusal. That was [bug 262](bug-262-one-reference-two-namespaces.md).
+At first, an unconfined token and a tenant that gave one name, or one reference, at the same moment both succeeded. We thought that a condition on the common row would show another's account in its refusal. That was [bug 262](bugs/bug-262-one-reference-two-namespaces.md).
 
-A range can begin at a name or a tag, and clients need those bounds to route. A page of a tag that has passed about 28,000 of others' postings, or since [bug 263](bug-263-tenants-second-debit.md) 1,000 with lower payers, ends at one of their timestamps.
+A range can begin at a name or a tag, and clients need those bounds to route. A page of a tag that has passed about 28,000 of others' postings, or since [bug 263](bugs/bug-263-tenants-second-debit.md) 1,000 with lower payers, ends at one of their timestamps.
 
 ## Stored tokens
 

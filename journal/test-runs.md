@@ -25,7 +25,7 @@ and floods. A storm of them counts as one. Both controls failed each time, as th
 `not-restored` with 28 and 33, of which 26 and 31 were of durability.
 
 An earlier run of `damage`, on 1d29a4f, found that **a manifest cut short made a node stop at every start.** 171fe54 fixed that.
-[journal/bugs.md](bugs.md) has what other checks found.
+[journal/bugs/early.md](bugs/early.md) has what other checks found.
 
 What else the run on 3b8425e saw, none of which breaks a promise:
 
@@ -56,7 +56,7 @@ account where there was one. The promises allow both while clocks lie. The other
 ### With 63 scenarios, on 5ed27a7
 
 Ten scenarios are new, for composed payments, the change feed, the action log and the archive. At first they failed on
-[two bugs in captures](bugs.md#found-from-outside-in-captures), which 2ffa1c2 fixed. On f532258, three scenarios were tried with seed 5, and `composed-secure`
+[two bugs in captures](bugs/early.md#found-from-outside-in-captures), which 2ffa1c2 fixed. On f532258, three scenarios were tried with seed 5, and `composed-secure`
 failed: a capture of all that was left, of a hold that another capture had just ended, was declined as `exceeds_hold` and not `hold_captured`. That matches the
 bug which 42d4cc9 had just fixed, and which was found by reading.
 
@@ -101,7 +101,7 @@ A separate load and checker, also not in the project, found no violation in 98,7
 |---|---|---|---|---|---|---|---|---|---|---|
 | Scenarios run | 54 | 89 | 106 | 106 | 106 | 106 | 110 | 110 | 110 | 110 |
 | Passed | 23 | 89 | 105 | 103 | 106, four in a weaker form | 102 | 110 | 110 | 110 | 109 |
-| Failed | 31 | 0 | 1: *silent-node*, by [bug 123](bug-123-unlisted-voter.md) | 3: see below | 0 | 4, by bug 129 | 0 | 0 | 0 | 1, by a race in the suite |
+| Failed | 31 | 0 | 1: *silent-node*, by [bug 123](bugs/bug-123-unlisted-voter.md) | 3: see below | 0 | 4, by bug 129 | 0 | 0 | 0 | 1, by a race in the suite |
 | Faults | 193 | 352 | 370 | 359 | 368 | 354 | 377 | 377 | 375 | 372 |
 | Requests | 14.7 million | 23.7 million | 31.5 million | 28.5 million | 26.8 million | 25.9 million | 24.7 million | 29.4 million | 24.6 million | 27.5 million |
 
@@ -116,7 +116,7 @@ Two of them first failed for asking more than is promised: for an ordered batch'
 On e8bf4211 and 5698ff31:
 
 - ***rollback* and *rewind* failed `recovers`.** They wanted service from four nodes, of which one was on an old copy and one had restarted. The cluster refused until
-  the fifth was back, and lost nothing. That is [bug 129](bug-129-put-back-is-no-fourth.md): the four cannot tell this from two
+  the fifth was back, and lost nothing. That is [bug 129](bugs/bug-129-put-back-is-no-fourth.md): the four cannot tell this from two
   rollbacks, after which serving loses a commit. For the run on a6c6265f, the step brought the fifth node back empty first.
   *moved-back* and *features-disk* have that step too, and ran only in that form. The step is now as it was, and the four have passed with it since that bug was narrowed.
 - ***other-formats* failed,** because a node started on a `FORMAT` of another release whose copy was still its own. That broke P75, and 6c87f1b4 fixed it.
@@ -154,7 +154,7 @@ Each lab had a network namespace of its own and its data in tmpfs, on 32 cores a
 | Commit | Seed | Scenarios | Faults | Requests | Failed |
 |---|---|---|---|---|---|
 | 9a25bc82, a debug build | 20270201 | 18 | 48 | 4.6 million | *directory*, by a reused process id in the suite; *archive-restore*, by bug 218 |
-| 9a8abf85 | 20270202 | 58 | 186 | 15.4 million | *thirty-nodes*, by [bug 218](bug-218-confirmed-decline-stale-scan.md) |
+| 9a8abf85 | 20270202 | 58 | 186 | 15.4 million | *thirty-nodes*, by [bug 218](bugs/bug-218-confirmed-decline-stale-scan.md) |
 | 0b9dfa58 | 20270203 | 18 | 41 | 5.5 million | *thirty-nodes* and *declined-readers*, by bug 218; *composed-recover* and *archive-recover*, by a check that asked too much |
 | c3dd6f2b | 20270204 | All 139 | 426 | 32.0 million | The control *forged-tokens*, by bug 219 |
 
@@ -201,10 +201,10 @@ No scenario writes enough to make a level of ids.
 | Simulator, 150,000 of the seeds below 200,000 | 6b90f8f | All pass. The rest were stopped unfinished, on slower machines, with no failure so far |
 | Simulator, seeds 100,000 to 189,999 | 3b8425e | One failed, with no wrong answer: placement never came to rest. It passes with the fix |
 | Simulator, seeds 200,000 to 224,999 | 2ef2cef | All pass |
-| Simulator, seeds 0 to 49,999, from here on a quarter with lying clocks | 5e5149a | 36 failed, none with wrong money; [three causes](bugs.md), all fixed |
+| Simulator, seeds 0 to 49,999, from here on a quarter with lying clocks | 5e5149a | 36 failed, none with wrong money; [three causes](bugs/early.md), all fixed |
 | Simulator, seeds 0 to 49,999, excusing less while clocks lie | 379021f | Two failed, with no wrong answer: a range waited for a voter that it had just promoted. Fixed |
 | Simulator, seeds 0 to 49,999 | 867613f | All pass, with 174.8 million requests checked |
-| Simulator, seeds 0 to 328,079 | 668d76c, an unpublished step towards dccec42 | 12 failed, none with wrong money: six in the workload's closing scan, three with a wrong error, and three that recovered slowly or never. [The causes](bugs.md) |
+| Simulator, seeds 0 to 328,079 | 668d76c, an unpublished step towards dccec42 | 12 failed, none with wrong money: six in the workload's closing scan, three with a wrong error, and three that recovered slowly or never. [The causes](bugs/early.md) |
 | Simulator, seeds 0 to 149,999 | b799102 | Four failed: two in that closing scan, one in the check itself, and one that was still catching up along a chain of splits. The last may recur |
 | Simulator, seeds 0 to 40,799, and 9,600 with the archive from 100,000 | 21e73ea | One failed, with no wrong answer: in 13856 a consumer of the feed went two minutes without a page. Fixed in ce411d9 |
 | Simulator, seeds 200,000 to 249,999, and to 257,999 with the archive | 5ed27a7 | **Two failed, one with a wrong reason for a decline;** [see above](#with-63-scenarios-on-5ed27a7). The rest checked 198.3 million requests |
@@ -238,7 +238,7 @@ None of those failures showed a loss or a wrong answer, and none was run again t
 
 The machine was busy for all of these.
 
-`.ci/run` passed on 5085c377. On 0fd4b683 one test failed, by [bug 441](bug-441-apply-meets-its-own-lock.md), and 3,220 new seeds passed. Before those:
+`.ci/run` passed on 5085c377. On 0fd4b683 one test failed, by [bug 441](bugs/bug-441-apply-meets-its-own-lock.md), and 3,220 new seeds passed. Before those:
 
 | Check | Commit | Result |
 |---|---|---|

@@ -3,7 +3,7 @@
 ## The problem
 
 No two commits may share a timestamp, whatever the clocks say. A timestamp's ten low bits named its node, and the node logged the blocks of time that it had used. A volume that is rolled back takes those
-blocks with it, and [bug 27](bug-27-forgotten-reads.md) proves that the node cannot always tell. [Boot tokens](boot-tokens.md) make every reboot count as a possible rollback. But a store that had forgotten used to wait for
+blocks with it, and [bug 27](bugs/bug-27-forgotten-reads.md) proves that the node cannot always tell. [Boot tokens](boot-tokens.md) make every reboot count as a possible rollback. But a store that had forgotten used to wait for
 a roll call of every range. With that rule after every reboot, one range with no majority stops the writes of all the others: a prototype of boot tokens failed
 `a_range_takes_writes_after_a_blackout_though_another_has_no_majority`, and did the same on real nodes.
 

@@ -3,13 +3,13 @@
 ## The problem
 
 After a blackout every node needs the directory: for a lane of timestamps, for leave to rescue a stand-in, and to hear that a move has ended. So if the directory waits for anything that it alone can give, the whole cluster stops for good.
-[Bug 296](bug-296-stale-denylist.md) and [bug 297](bug-297-damaged-directory-leader.md) were two such circles, and [bug 52](bug-52-directory-off-the-seeds.md) an earlier one. Each came with a feature that was sound by itself.
+[Bug 296](bugs/bug-296-stale-denylist.md) and [bug 297](bugs/bug-297-damaged-directory-leader.md) were two such circles, and [bug 52](bugs/bug-52-directory-off-the-seeds.md) an earlier one. Each came with a feature that was sound by itself.
 
 ## The list
 
 | To | The directory needs | Which comes from |
 |---|---|---|
-| Start | Its voters' stores open, or are given up | Each node alone. One that cannot open its store asks its peers, and not only the directory. **This was [382](bug-382-unopenable-store-in-blackout.md)** |
+| Start | Its voters' stores open, or are given up | Each node alone. One that cannot open its store asks its peers, and not only the directory. **This was [382](bugs/bug-382-unopenable-store-in-blackout.md)** |
 | | A clock | The time servers |
 | Connect | Its voters' addresses | The seeds, the file `addresses`, hellos, and any peer's list of members |
 | | Certificates | Files |
@@ -37,6 +37,6 @@ The cluster must then settle with no order given and no block mended. `--cold-st
 
 ## A guess that was wrong
 
-[Bug 209](bug-209-decommissioned-node-trusted.md) feared that a blackout just as a leaver's last move ends would leave a range waiting for a node that its peers refuse.
+[Bug 209](bugs/bug-209-decommissioned-node-trusted.md) feared that a blackout just as a leaver's last move ends would leave a range waiting for a node that its peers refuse.
 `a_blackout_at_any_moment_of_a_leavers_last_move_is_outlived` stages that at 20 moments, for the directory and for a range of data, with a slow voter and a stand-in. It passed before any fix.
 A range of data is told by the directory that its joint configuration has ended. The directory calls a node decommissioned only once the new routes are stored, and those entries carry the commit of its own move to a majority.

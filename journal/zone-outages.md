@@ -46,7 +46,7 @@ already say it. In the toy a zone or a node that was rebuilt, and returns under 
 
 ## What is left
 
-On real nodes the wait alone was not enough: outages still moved up to 234 replicas, which was [another bug](bug-228-moves-for-noise.md). Balancing still moves 5 to 35 around an outage, and 15 in as long with none.
+On real nodes the wait alone was not enough: outages still moved up to 234 replicas, which was [another bug](bugs/bug-228-moves-for-noise.md). Balancing still moves 5 to 35 around an outage, and 15 in as long with none.
 
 A zone that is away for longer than the logs reach, which is 2 GiB on each node, catches up by snapshots. No replica changes its node, but each of its ranges is copied whole.
 A snapshot of only what is new would mend that, and was not built.

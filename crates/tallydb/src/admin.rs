@@ -80,7 +80,7 @@ enum RangeCommand {
         /// Also look for torn transactions. That reads all history, as a full backup does
         // Gains the check on books that release 0.1.0 went on with from survivors. Off because `recover`
         // opens no torn cluster, and all history is read. Turn it on after restoring a backup of such
-        // books. See journal/bug-157-torn-by-survivors.md.
+        // books. See journal/bugs/bug-157-torn-by-survivors.md.
         #[arg(long)]
         transactions: bool,
     },

@@ -49,13 +49,13 @@ pub struct Backup {
     /// lab's --archive]
     // Gains a smaller backup; by how much was not measured. Off because the backup is then worth
     // only as much as the archive. Turn it on if the archive is kept as safe as the backups. No
-    // journal entry covers the choice; journal/bug-16-self-contained-layer.md has its risk.
+    // journal entry covers the choice; journal/bugs/bug-16-self-contained-layer.md has its risk.
     #[arg(long, env = "TALLYDB_ARCHIVE", value_name = "URL", value_parser = place::url)]
     archive: Option<String>,
     /// Copy what the archive holds too, so that the backup needs nothing else
     // Gains a backup that outlives the archive. Off because `archive` is given in order to copy
     // less; neither gain nor cost was measured. Turn it on where `archive` is set, for a backup
-    // that must stand alone. See journal/bug-16-self-contained-layer.md.
+    // that must stand alone. See journal/bugs/bug-16-self-contained-layer.md.
     #[arg(long)]
     self_contained: bool,
 }

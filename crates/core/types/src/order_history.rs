@@ -3,7 +3,7 @@
 //!
 //! Such an order names an end state, so a retry is harmless until the opposite order comes between.
 //! Each *subject*, which is a token's name or a node, therefore has an [`OrderHistory`]. It must be
-//! stored atomically with the subject's state. See `journal/bug-216-orders-have-no-id.md`.
+//! stored atomically with the subject's state. See `journal/bugs/bug-216-orders-have-no-id.md`.
 
 use std::time::Duration;
 

@@ -46,7 +46,7 @@ pub struct Settings {
     /// fail as overloaded. Reads of accounts with many holds may take as much again, for their indexes.
     // Gains a bound on memory, which was not measured apart from the other budgets. Off because
     // only the program knows how much it can spare. Set it in one that reads for others, as a
-    // node's gateway does. See journal/bug-54-unread-answers.md.
+    // node's gateway does. See journal/bugs/bug-54-unread-answers.md.
     pub max_untaken_bytes: usize,
     /// Called for each request that fails for either reason, so that it can be counted.
     pub on_overload: fn(),

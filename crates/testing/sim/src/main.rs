@@ -49,7 +49,7 @@ struct Args {
     #[arg(long)]
     archive: bool,
     /// Also loses parts of stores, moves old ones back, and brings replaced processes back.
-    // Gains faults that plain seeds lack: 2 of 400 seeds showed journal/bug-113-late-founder.md,
+    // Gains faults that plain seeds lack: 2 of 400 seeds showed journal/bugs/bug-113-late-founder.md,
     // and others bugs 103 and 148. Off because it gives each seed another run; no journal entry
     // records a further reason. Turn it on after a change to elections, rescues or stores'
     // identities.
@@ -68,7 +68,7 @@ struct Args {
     /// Gives most of users' keys values that are too large for a leaseholder to keep in memory
     // Gains the path on which a leaseholder drops a value, which 293 of 300 seeds took. Off because
     // it gives each seed another run; its cost was not measured. Turn it on after a change to
-    // users' keys or the cache of rows. See journal/bug-84-old-values-of-deletes.md.
+    // users' keys or the cache of rows. See journal/bugs/bug-84-old-values-of-deletes.md.
     #[arg(long)]
     large_values: bool,
     /// Adds a card issuer's requests: adjustments, disputes, forced transfers, sweeps and the like.

@@ -1,5 +1,5 @@
 //! A copy of the cluster serves, and one of its disks then joins the real cluster. See
-//! `journal/bug-144-earlier-try-takes-over.md`.
+//! `journal/bugs/bug-144-earlier-try-takes-over.md`.
 
 use tally_client::{AccountId, Cluster, Via, When};
 use tally_ledger::{Account, keys};

@@ -1,6 +1,6 @@
 //! One node of five is down, and others are back on old disks. When do the four serve, and when must
 //! they wait for a fifth?
-//! See `journal/bug-08-rolled-back-volumes.md`.
+//! See `journal/bugs/bug-08-rolled-back-volumes.md`.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! One scenario for each bug that random runs found. See `journal/bugs.md`.
+//! One scenario for each bug that random runs found. See `journal/bugs/early.md`.
 
 use futures::future::{join_all, try_join_all};
 use tally_client::{AccountId, Cluster, Leg, NewAccount, Transfer, TransferId, Via};

@@ -55,8 +55,8 @@ fn every_link_leads_somewhere() {
 #[test]
 fn every_source_file_and_test_that_is_named_exists() {
     let (project, mut missing) = (project(), Vec::new());
-    let is_current =
-        |path: &Path| is_kind(path, &["md"]) && !path.with_file_name("").ends_with("journal");
+    let is_history = |path: &Path| path.ancestors().take(3).any(|it| it.ends_with("journal"));
+    let is_current = |path: &Path| is_kind(path, &["md"]) && !is_history(path);
     for (path, text) in project.iter().filter(|(path, _)| is_current(path)) {
         let quoted = text.lines().flat_map(|line| line.split('`').skip(1).step_by(2));
         for name in quoted.filter(|name| !name.contains(' ')) {

@@ -3,7 +3,7 @@
 //! `h2` keeps a record for each frame that has not been read, and ends a connection that has too many small ones. Through hyper,
 //! to read a frame is also to let the client send another. Here the two are apart. The socket is read in *turns* (`socket.rs`), each
 //! too short to reach that limit. After each turn, the frames that wait are taken from `h2` and packed together (`body.rs`).
-//! The client gets its window back only once the service has read them. See `journal/bug-456-small-messages.md`.
+//! The client gets its window back only once the service has read them. See `journal/bugs/bug-456-small-messages.md`.
 
 mod body;
 mod socket;

@@ -45,7 +45,7 @@ fn parameters_and_settings_agree_with_postgres_or_are_errors() {
 #[test]
 fn whole_queries_agree_with_postgres_or_are_errors() {
     let cluster = Cluster::empty(1, Options::default());
-    // More seeds gain rarer queries: one in 20,000 showed journal/bug-115-string-agg-reversed.md.
+    // More seeds gain rarer queries: one in 20,000 showed journal/bugs/bug-115-string-agg-reversed.md.
     // Off to keep the tests short. Set it after a change to SQL or DataFusion. See journal/sql.md.
     let (node, seeds) = (cluster.node(1), env::var("SQL_SEEDS").unwrap_or("0 1000".into()));
     let arguments = [format!("{HERE}/random_queries.py"), dsn(&node), node.http.to_string()];
