@@ -158,11 +158,7 @@ impl Plan {
             &[(0, -5 * 3600), (hour(29), -4 * 3600)],
             &[(0, -2 * 3600), (hour(26), -3 * 3600)],
         ];
-        let zone = tally_checker::Zone(self.rng.pick(&zones).to_vec());
-        // Books in a zone are never blank, and blankness is how an invariant knows that voters in one region took no write.
-        if !self.layout.are_confined(&self.layout.founders()) {
-            self.layout.zone = zone;
-        }
+        self.layout.zone = tally_checker::Zone(self.rng.pick(&zones).to_vec());
         let midnight = self.layout.calendar().end_of(today).next();
         (self.layout.start, self.workload.dates_around) =
             (midnight - Duration::from_secs(7), Some((today, midnight)));

@@ -23,6 +23,10 @@ fn with_two_new_zones() -> Layout {
     layout
 }
 
+fn with_a_time_zone() -> Layout {
+    Layout { zone: tally_checker::Zone(vec![(0, 9 * 3600)]), ..with_two_new_zones() }
+}
+
 /// Tries for some seconds to make a cluster's first write.
 fn opens_an_account(world: &mut World) -> bool {
     let (client, limit) = (world.client(None).raw, world.time() + ms(20_000));
@@ -73,14 +77,24 @@ fn a_region_with_a_majority_commits_nothing_alone_even_after_a_restart() {
 
 #[test]
 fn seeds_in_one_region_take_no_write_until_another_has_a_vote_though_two_of_them_die() {
-    let mut world =
-        World::new(&with_two_new_zones().in_regions(SEEDS_TOGETHER), Rng::for_scenario());
-    assert!(!opens_an_account(&mut world));
-    nodes(&[1, 2, 3, 4, 5]).into_iter().for_each(|node| world.kill(node));
-    nodes(&[1, 2, 3]).into_iter().for_each(|node| world.start(node));
-    assert!(!opens_an_account(&mut world));
-    world.start(NodeId(6));
-    assert!(opens_an_account(&mut world));
+    for layout in [with_two_new_zones(), with_a_time_zone()] {
+        let mut world = World::new(&layout.in_regions(SEEDS_TOGETHER), Rng::for_scenario());
+        assert!(!opens_an_account(&mut world));
+        nodes(&[1, 2, 3, 4, 5]).into_iter().for_each(|node| world.kill(node));
+        nodes(&[1, 2, 3]).into_iter().for_each(|node| world.start(node));
+        assert!(!opens_an_account(&mut world));
+        world.start(NodeId(6));
+        assert!(opens_an_account(&mut world));
+    }
+}
+
+/// The nodes are told of only one region, and so take the write.
+#[test]
+#[should_panic(expected = "one region has all of")]
+fn the_simulator_notices_a_write_in_one_region_though_its_books_were_never_blank() {
+    let mut world = World::new(&with_a_time_zone().in_regions(SEEDS_TOGETHER), Rng::for_scenario());
+    nodes(&[1, 2, 3, 4, 5]).into_iter().for_each(|node| declare(&mut world, node, ONE_REGION));
+    opens_an_account(&mut world);
 }
 
 /// Bug 442.
