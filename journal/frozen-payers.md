@@ -43,7 +43,8 @@ since a successor must ask about every intent that it inherits. Waiting readers 
 In the simulator two payers each credit the merchant 1,000 times a second, and one is frozen or stalled for a second (`crates/testing/sim/tests/stragglers.rs`). With the fixed limit lowered to 100, no credit is refused.
 If the merchant is read, its range has under 50 locks after 280 ms, and otherwise over 250.
 
-The commit model already counts a confirmation as telling the client, and has no running totals. So it was not changed, and says nothing of a successor that skips a settled intent. A scenario and the seeds do.
+The commit model already counts a confirmation as telling the client, and has no running totals. So it was not changed, and says nothing of a successor that skips a settled intent. The seeds do, and so do scenarios in which its lease moves, its range splits, or its cluster is recovered.
+If a recovery loses the payer's staging record, the intent aborts and the version stays. `recover verify` then counts that credit as torn (`crates/testing/sim/tests/recoveries/torn.rs`).
 
 On real processes, `benchmarks/frozen_payer.py --rate 30000 --freezes 6` froze six of 25 nodes in turn, two of them replicas of the merchant, while eight clients read it. All 690,000 credits committed, no node refused any, and every answer was verified.
 **That run does not tell the builds apart.** The old limit needs about 180,000 credits in one failover, which the shared machine could not offer, and b775d714 refused none at 10,000 a second either.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::{RemoteHandle, join_all};
-use tally_client::{AccountId, Leg, Status, Transfer, TransferId, When};
+use tally_client::{AccountId, Leg, Status, Transfer, TransferId, Verification, When};
 use tally_sim::{Layout, Scene, World, ms};
 use tally_types::{
     NodeId,
@@ -147,12 +147,7 @@ fn credits_to_a_merchant_that_is_read_settle_past_a_frozen_payer() {
 #[test]
 fn a_credit_that_settled_before_its_record_is_not_paid_again_by_the_next_leaseholder() {
     let mut scene = scene(ms(1));
-    let sales = [ALICE, BOB].map(|payer| keep_sending(&scene, &[(payer, -1), (MERCHANT, 1)]));
-    let reads = keep_reading(&scene, MERCHANT);
-    scene.run_for(ms(500));
-    scene.stall(NodeId(2));
-    scene.run_for(ms(100));
-    assert!(was_reached("straggler settled before its record"));
+    let (sales, reads) = settle_before_the_record(&mut scene);
     scene.hand_lease(MERCHANT, NodeId(5));
     scene.kill(NodeId(2));
 
@@ -162,4 +157,50 @@ fn a_credit_that_settled_before_its_record_is_not_paid_again_by_the_next_leaseho
     assert_eq!(scene.balance(MERCHANT), Scene::FUNDS + 4000);
     scene.start(NodeId(2));
     scene.verify();
+}
+
+/// Stalls Alice's node until the merchant has settled a credit of hers that has no record yet.
+fn settle_before_the_record(
+    scene: &mut Scene,
+) -> ([RemoteHandle<Vec<()>>; 2], RemoteHandle<Duration>) {
+    let sales = [ALICE, BOB].map(|payer| keep_sending(scene, &[(payer, -1), (MERCHANT, 1)]));
+    let reads = keep_reading(scene, MERCHANT);
+    scene.run_for(ms(500));
+    scene.stall(NodeId(2));
+    scene.run_for(ms(100));
+    assert!(was_reached("straggler settled before its record"));
+    (sales, reads)
+}
+
+#[test]
+fn such_a_credit_is_paid_once_after_a_split_and_a_power_cut() {
+    let mut scene = scene(ms(1));
+    let (sales, reads) = settle_before_the_record(&mut scene);
+    scene.ask(async |client| client.raw.split(AccountId(MERCHANT + 1)).await);
+    scene.kill(NodeId(2));
+    scene.cut_power(NodeId(4));
+
+    scene.finish(reads);
+    scene.finish(join_all(sales));
+    assert!(was_reached("inherited intent had settled"));
+    assert_eq!(scene.balance(MERCHANT), Scene::FUNDS + 4000);
+    [2, 4].into_iter().for_each(|node| scene.start(NodeId(node)));
+    scene.verify();
+}
+
+#[test]
+fn such_a_credit_is_paid_once_by_a_recovered_cluster() {
+    for lost in [&[][..], &[2], &[2, 4], &[1, 3, 5]] {
+        let mut scene = scene(ms(1));
+        drop(settle_before_the_record(&mut scene));
+        let (_, verification) = scene.recover(lost).unwrap();
+        assert!(matches!(verification, Verification::Open(..)), "{lost:?}: {verification:?}");
+        assert!(was_reached("inherited intent had settled"));
+        testhooks::take_reached();
+        let findings = scene.ask(async |client| client.raw.cross_check(1 << 20).await);
+        assert_eq!(findings.torn, 0, "{lost:?}");
+        let sales = [ALICE, BOB].map(|payer| keep_sending(&scene, &[(payer, -1), (MERCHANT, 1)]));
+        scene.finish(join_all(sales));
+        assert_eq!(scene.balance(MERCHANT), Scene::FUNDS + 4000, "{lost:?}");
+    }
 }

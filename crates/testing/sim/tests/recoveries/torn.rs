@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use futures::future::{join, join_all};
 use tally_client::{
     AccountId, AtomicBatch, Capture, Change, Client, Cluster as _, Error, Findings, Hold, Leg,
     NewAccount, Portion, Reference, Salvage, Status, Transfer, TransferId, Verification, Via, When,
@@ -10,7 +11,11 @@ use tally_client::{
 use tally_ledger::{dates::Correction, keys, user_keys::Ending};
 use tally_recovery::Orders;
 use tally_sim::{Layout, Scene, SimClient, ms};
-use tally_types::{Action, DataRequest, Expect, Key, NodeId, Op, RangeId, Timestamp, Value, wire};
+use tally_types::{
+    Action, DataRequest, Expect, Key, NodeId, Op, RangeId, Timestamp, Value,
+    testhooks::{self, Limit, was_reached},
+    wire,
+};
 
 use super::cells::*;
 
@@ -544,4 +549,35 @@ fn a_correction_of_a_date_does_not_outlive_its_transfer() {
     let findings = verify_again(&mut scene);
     let torn = Vec::from_iter(findings.earliest.into_iter().map(|it| it.id));
     assert_eq!(torn, [Some(keys::transfer(AccountId(ALICE), &id("lost")))]);
+}
+
+/// The payer's range loses the staging records, and so tells the merchant's that those attempts aborted.
+#[test]
+fn a_credit_that_settled_before_its_record_and_then_lost_its_debit_is_found() {
+    testhooks::set_limits(&[(Limit::CellVoters, 0)]);
+    let mut scene = two_ranges(Back::Last);
+    scene.hand_lease(DORA, NodeId(1));
+    fall_behind(&mut scene);
+    let client = scene.client.raw.clone();
+    let traffic = (0..600).map(move |number| {
+        let client = client.clone();
+        async move {
+            client.cluster().sleep(ms(number)).await;
+            let sale = transfer(&format!("sale {number}"), DORA, BOB);
+            _ = join(client.transfer(&sale), client.balances(&[AccountId(BOB)], When::Now)).await;
+        }
+    });
+    let traffic = scene.client.runtime().spawn(join_all(traffic));
+    scene.run_for(ms(500));
+    scene.stall(NodeId(1));
+    scene.run_for(ms(100));
+    assert!(was_reached("straggler settled before its record"));
+    drop(traffic);
+    let (_, verification) = scene.recover(&[1, 2, 3]).unwrap();
+    let Verification::Shut(_, findings) = verification else { panic!("{verification:?}") };
+    assert_eq!(scene.serving(BOB).unwrap().1.state().locks.count(), 0);
+    let audit = scene.ask(async |client| client.raw.salvaging().audit(None).await);
+    let made_up: i128 = audit.totals.values().sum();
+    assert_eq!(made_up, 2 * findings.torn as i128, "each credit that was kept must be found");
+    assert_eq!(verify_again(&mut scene), findings);
 }
