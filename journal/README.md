@@ -109,6 +109,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 **Many nodes**
 
 - [placement.md](placement.md): splitting and balancing that comes to rest
+- [holding-still.md](holding-still.md): why leases and replicas move on shared hosts, and what would stop that
 - [cells-or-random.md](cells-or-random.md): which nodes share a range
 - [routing.md](routing.md): finding the leaseholder without a storm
 - [packets.md](packets.md): relays and pacing
@@ -155,6 +156,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [test-runs.md](test-runs.md): the black-box suite, sweeps of seeds and long chaos runs
 - [the-generators-tail.md](the-generators-tail.md): the part of the p99 that was the benchmark's own
 - [where-the-time-goes.md](where-the-time-goes.md): the main job against the hardware's limit
+- [the-second-table.md](the-second-table.md): the same after the new log, engine and turns, with each change's gain
 - [benchmark-history.md](benchmark-history.md): five nodes, from the first commit that did the whole job
 - [forty-machines.md](forty-machines.md): what ten separate machines showed, and the questions left for forty
 - [scale-history.md](scale-history.md): up to 400 nodes, with the exact builds

@@ -1,5 +1,7 @@
 # Where the time goes: the first table
 
+[The second table](the-second-table.md) has later figures. The script now takes its rates as `standard:150000,200000`.
+
 **This is not full size.** It is five nodes and the generator on one virtual machine, with 32 AMD EPYC cores and one disk. Full size is forty machines, and the only runs there are earlier ones, of 2fc6029d.
 
 **The machine mostly waits.** At 150,000 transfers a second it is 43% busy, and a commit spends 99% of its time at the leaseholder in `replication`. The shared disk is at 72% of what such a disk has been seen to sustain, and writes five times the bytes that are needed.
