@@ -148,7 +148,9 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [lucky-scenarios.md](lucky-scenarios.md): scenarios that passed only by their seed
 - [replaced-tests.md](replaced-tests.md): a language model's reviews of the tests that the new recovery and the redesigned hot path replaced
 - [bugs/](bugs/README.md): one entry for each bug, by subject. The open ones are [the known issues](../README.md#known-issues)
-- [status.md](status.md): the state of the work, and of every known bug, admitted limit and lead
+- [status.md](status.md): the state of the work, and what is open
+- [fixes.md](fixes.md): the fixes since 05fafd51, the tests that they changed, and their costs
+- [testers.md](testers.md): what independent testers tried, and their leads
 - [patches/](patches): designs that were built and not adopted. Each names the commit that it applies to
 
 **Records of runs**

@@ -1,28 +1,54 @@
-# Status: the work, and every known bug, admitted limit and lead
+# Status: what is open
 
-The bugs are those of release 05fafd51 and later. All testers, fixers and reviewers named here are language models.
-[The known issues](../README.md#known-issues) list what is open, and [tests/faults](../tests/faults/README.md) has the cases.
+All testers, fixers and reviewers named here are language models. [The known issues](../README.md#known-issues) list the open bugs, and [tests/faults](../tests/faults/README.md) has the cases.
+[The fixes](fixes.md) and [the testers' reports](testers.md) have what came before, and the reports have leads that nobody has tried.
 
 ## Where 0.2.0 stands
 
 [The changelog](../CHANGELOG.md#020) has what is built. Format 13 is not released, so its types may still change.
 
-**The number.** [The first table](where-the-time-goes.md) has it, for five nodes on one machine. The commit p99 was within 50 ms in five runs of six at 100,000 transfers a second, and in three of six at 150,000. So no rate is shown to hold. No work on speed has been done since 2fc6029d.
+**The number.** [The second table](the-second-table.md) has it, for five nodes on one machine. One run held 300,000 transfers a second for 100 million transfers, at a commit p99 of 26 ms. At 400,000, two runs of three kept within 50 ms.
+No rate has three alternating runs within 50 ms, and the aims of 500,000 a second and 34 µs are missed. The aim of 240 bytes is met. Each node's main thread now limits the rate.
+
+Some of the speed work was drafted, though not merged, while bug 496 was still open. Two of its commits were merged just after [bug 500](bugs/bug-500-repair-leaves-damage.md) was found, and before its fix.
 
 **Not built yet,** in the order planned:
 
-1. Speed: the log, entries, the merchant's account, relays and cold rows. Beside it, one active format for rolling upgrades, decoding a write once, and closing the books.
-2. Scale: records, packed calls and placement, on separate machines. Beside it, full disks, blackouts, statements, limits, tokens that expire, and the manual.
-3. The standby, and events.
+1. Speed and scale. Transfers still reach the tenure as objects, and no hand-over between threads has been removed. An entry still costs too much with hundreds of ranges. One account takes fewer credits than the aim, and they are not combined.
+   Nothing was done for the hostile mix. [Placement that holds still](holding-still.md) is two patches, of which one fails its scenario and the other weakens a test. Nothing since 2fc6029d has run on separate machines.
+2. Full disks, a blackout with no spare machine, statements with opening balances, limits on accounts, and the shorter manual.
+3. A restore that fits, the standby, and events.
 
 **Built, and not shown to work:**
 
 - The times of `make build`, `make demo` and the gate on a new machine. `make build` [may miss its ten minutes](build-and-gate.md#keeping-sql-out-of-lto), and its new linker's effect on transfers is not measured.
 - The nightly workflow has never run. Nor have Docker, a real kubelet, systemd, Grafana, the Dockerfile's stage that compiles, or an optimised `cargo install`. [The packages' entry](packages-and-pods.md) says what stood in for them.
+- `make upgrade` has not run as a whole. Its rolling case passed once, on debug builds from before the last merges. Its three cases that start from 0.1.0 have not run on the new log.
 - The check of a billion answers in two minutes is extrapolated from [a smaller one](shared-check.md).
+- That a frozen coordinator gets no credits refused is shown only in the simulator. On 25 real nodes the old build refused none either, at the rates that one machine bears.
+- The trial balance was timed up to a million accounts. The engine was run to 150 million transfers, and its changes' effect on snapshots, repair, the archive and small nodes' memory is not measured.
 - Several new Rust tests were never seen to fail without their fixes, among them those of bugs 451 to 465, 493 and the rest of 364. Scripts on real processes showed those bugs, and no longer do.
 
-**Leads,** all from reading:
+**What the speed has cost:**
+
+- In the engine's benchmark, a statement, a past balance and an old id each take nearly twice as long ([written-once.md](written-once.md)).
+- The log no longer sees one kind of rollback that the fault model allows, and a failed write to its second copy stops the node ([own-log.md](own-log.md#what-it-costs)).
+- Audits get few cores on a busy machine, and so take longer.
+
+**Leads from the work on speed:**
+
+- One run at 400,000 a second refused 26,000 requests in its first 2 s. The cause is not known.
+- `two_ids_are_enough_to_replace_a_machine_again_and_again` failed on 2 of 121 world seeds. A leaver that misses its removal is decommissioned first, and keeps a stale replica.
+- The simulator never enters the longer turns of a strained node, and its check of formats does not see what is encoded by hand. The model checker does not know a credit that settles before its record.
+- A merchant's lease has never moved with over 180,000 intents waiting. No unit test has a slow reader with a backlog of packed replies.
+- Reads of one account, of statements, of holds and of keys still check their moment by hand.
+- Three ported tests of the log are [weaker than they were](own-log.md#a-second-readers-check). Nobody else has checked the new size of files in `a_killed_log_keeps_what_it_synced_and_stays_small`, whose bound the log's pool of free files had exceeded.
+- The test of a damaged level of ids now covers only merged epochs, and the test of disks' marks has lost its case of one that is too old. The rolling upgrade runs the standard load, and no longer the hostile one.
+- `range verify` once exited with 3 after a recovery, while replicas were moving, and its verdict was not kept. The same disks then agreed. Its table still prints `\u000a` between checksums.
+- A preload that fails ends preloading for the rest of its tenure, which costs only speed.
+- The active format, tokens' expiry, the import's gate and the time zone have had no independent attempt to break them. The engine, parcels and the codec were only read for that.
+
+**Earlier leads,** all from reading:
 
 - A candidate counts no votes while it has committed entries to apply (493). That could slow a lease transfer, and no test stages it.
 - A range in the middle of a split, a merge or a move has no proof for a recovery, nor has a rebooted survivor. [The regions' page](../docs/operators/regions.md#lose-the-large-region) says so.
@@ -40,32 +66,28 @@ The bugs are those of release 05fafd51 and later. All testers, fixers and review
 
 ## The latest checks
 
-The product's code was last changed in 3e64783f. These ran side by side, at a load average of up to 250 on 32 cores.
+The product's code was last changed in b5580a37.
 
 | Check | Result |
 |---|---|
-| `.ci/run`, on a clean clone of ca38ea16 | Passed, in 911 s with the dependencies built. That just misses the aim of 15 minutes |
-| `.ci/run`, on e52feb30 | **Failed,** in 16 minutes with the dependencies built. 2,190 of 2,191 Rust tests passed, and so did every other stage |
-| Clients' records against the new promises, on real processes | 19 of 19 cases held |
-| 1,200 new seeds, in four mixes of flags | All passed. 2,820 had run on earlier commits. There was no time for 50,000 |
-| All of `make faults`, the whole black-box suite, and the upgrade test | **Not run** |
+| `.ci/run`, on a clean clone of 792f73e0 | Passed, in 1,127 s with the dependencies built, on a machine that testers shared. Only documents changed afterwards |
+| The gate's stages, on three earlier commits | They found three links in rustdoc, two examples of one name, a stale specimen, a count of routes, the log's bound on space, and a scenario that no longer staged its race |
+| Clients' records against the promises, on a debug build of e361f482 | Nothing was broken in 18 runs on 5, 10 and 26 nodes, with 2.09 million transfers and over 240 faults, at up to 5,000 a second. The checker caught nine planted errors. It did not cover gRPC, SQL, users' keys, clocks or damaged disks |
+| 2,000 new seeds, in four mixes of flags | All passed |
+| The log's fault cases, and the power-loss test on ext4 and XFS | Passed, mostly on builds from before the last merges |
+| All of `make faults`, the whole black-box suite, and 50,000 seeds | **Not run** |
 
-The test that failed is `every_way_in_gives_right_answers`: no node answered its client within 3 s. An earlier run, at a load of up to 365, had failed it with a stall of 30 s.
-**The cause is not confirmed, so a hang in the product is not ruled out.** The guess is starvation, since Linux's autogroups give each lab's node as much processor as the whole gate. The test now starts last, and is otherwise unchanged.
+`every_way_in_gives_right_answers` stalled in two runs of the gate before the work on speed, at load averages of 250 and 365, for no confirmed cause. It has passed in each run since.
 
 [The earlier runs](test-runs.md#release-2fc6029d) include failures.
 
-## Bugs
-
-### Open
+## Open bugs
 
 [The known issues](../README.md#known-issues) say what each does.
 
 | Bug | What was tried |
 |---|---|
-| [496](bugs/bug-496-retry-during-import.md) | Sending an export's records first was weighed, and is unsafe for those of holds |
-| [498](bugs/bug-498-wrong-table-binds.md) | Nothing yet. Its entry has a design |
-| 453, 468, 469 | Nothing yet |
+| 453, 469 | Nothing yet |
 | [54](bugs/bug-54-unread-answers.md) | Smaller limits took the peak under sustained reads from 192 MiB to about 150, where 153 are allowed, so that case goes either way. Floods of the largest `Get` still exceed it. A fix that encodes values as they arrive was built, but came too late for any check |
 
 These are known too, and have no test that is expected to fail. Most are from reading.
@@ -76,363 +98,6 @@ These are known too, and have no test that is expected to fail. Most are from re
 - A plan from survivors that missed a decommissioning makes that node a voter again (384).
 - A planned move can stay shut if a node was started during the stop (253). Archiving waits if every node's first start was on a bare mount point (343).
 - A node that dies just after its late write leaves that part (396).
-
-### Fixed
-
-Each entry has the cause, the fix and its test. A bug that is also listed above is fixed in part.
-
-| Bug | What happened |
-|---|---|
-| [250](bugs/bug-250-unreadable-backup-passed-over.md) | `restore` takes an older backup in silence if it cannot `stat` the newest: 1 of 100 transfers came back |
-| [340](bugs/bug-340-moved-files-unsynced.md) | A cluster that was moved by copying its files commits on files that were never synced. A power cut soon afterwards leaves no node able to start |
-| [251](bugs/bug-251-recover-misses-boot-tokens.md) | Under the shipped unit, `recover` never finds the boot tokens. The cluster stays shut, and the way out keeps 0 of 100 transfers of a sound range |
-| [253](bugs/bug-253-planned-move-stays-shut.md) | A planned move with every disk stays shut if keys were being read, and the way out drops acknowledged transfers |
-| [254](bugs/bug-254-old-revival-sets-the-cut.md) | After one `--trust-disk` under 0.1.0, a later `recover` cuts the books back to that day |
-| [255](bugs/bug-255-opens-on-an-estimate.md) | A recovery from disks of 0.1.0 opens with a torn transfer: the books do not balance, and a retry pays twice |
-| [256](bugs/bug-256-recovery-loses-the-backfill.md) | A recovery loses what the upgrade's scan wrote: a dated balance becomes 0, and an old id debits again |
-| [351](bugs/bug-351-stale-boot-token.md) | If volumes are rolled back to before a change of `runtime_dir`, `recover` believes a stale boot token, and says that no commit is lost when some are |
-| [257](bugs/bug-257-send-again-by-time-of-sending.md) | "Send again all that they sent from" a recovery's moment leaves out an acknowledged payment |
-| [258](bugs/bug-258-import-dropped-fields.md) | `import` drops fields in silence: euros are paid as dollars, and a sale is paid back twice |
-| [259](bugs/bug-259-import-repeated-id.md) | `import` drops payments and freezes that repeat an id, and counts them as imported |
-| [260](bugs/bug-260-import-later-export.md) | Importing a later export drops a hold's extension |
-| [261](bugs/bug-261-import-expiry-unit.md) | A hold whose `expires_at` is in seconds or milliseconds is imported as expired |
-| [350](bugs/bug-350-import-leftovers.md) | `import` pays all that is left of a hold for a capture with no legs. It also reports success for a mended opening or expiry that it did not apply |
-| [262](bugs/bug-262-one-reference-two-namespaces.md) | A tenant and an unconfined token both get one reference, so the order is paid twice. One name gets two accounts |
-| [263](bugs/bug-263-tenants-second-debit.md) | A tenant is not shown payments and holds on its own account if a lower account is debited too, and can pay again |
-| [241](bugs/bug-241-expired-though-extended.md) | A void or capture that races an extension is `hold_expired` for good, and the hold can never be voided |
-| [264](bugs/bug-264-a-reason-that-changed.md) | A stored decline's reason changes later, to one that was false at its timestamp |
-| [354](bugs/bug-354-short-page-is-stale.md) | A page of the feed can be shorter than its `limit` though acknowledged changes follow, so a consumer takes itself for caught up |
-| [265](bugs/bug-265-ordered-item-in-doubt.md) | All four libraries call an ordered batch's item `invalid`, and it then moves the money |
-| [266](bugs/bug-266-late-ordered-copy.md) | A late copy of an ordered batch commits an item that was `invalid` after those that follow it |
-| [341](bugs/bug-341-import-declined-then-paid.md) | `import` calls a line declined, and a late copy of that line then moves the money |
-| [267](bugs/bug-267-sql-amount-of-one-leg.md) | SQL's `transfers.amount` leaves out all but the largest of the payer's debits |
-| [268](bugs/bug-268-closing-with-a-phantom-amount.md) | A closing with `sweep_to` shows as a declined transfer of 2^63 − 1, even one that was answered `committed` |
-| [269](bugs/bug-269-sql-tags-reordered.md) | `tagged_transfers.tags` differs between one transfer's rows, so `DISTINCT` counts it three times |
-| [270](bugs/bug-270-tenants-audit-by-date.md) | A tenant's audit by business date has wrong totals on books that 0.1.0 began |
-| [271](bugs/bug-271-empty-parameter.md) | An empty `effective_through` gives today's balance |
-| [272](bugs/bug-272-python-none.md) | Python sends an amount of `None` as zero: a payment commits with no money, and an adjustment empties a hold |
-| [273](bugs/bug-273-retry-after-import.md) | After `import`, a client's retry unfreezes a frozen account, moves money that had been declined, or is an `id_conflict` |
-| [355](bugs/bug-355-import-batch-overtakes.md) | `import` declines for good an atomic batch of a cluster's own `feed --for-import`, if the batch spends a payment just before it |
-| [274](bugs/bug-274-sweep-declined-too-early.md) | A sweep is declined as `exceeds_original` or `overflow` at a timestamp at which it fitted |
-| [343](bugs/bug-343-archive-mounted-late.md) | If the archive is mounted late after a blackout, its first slice is published twice, so that readers of its files count it twice, or archiving stops |
-| [275](bugs/bug-275-large-named-capture.md) | A named capture above its hold is `invalid` and not declined, so its retry can take the money |
-| [276](bugs/bug-276-unfit-retry-of-a-capture.md) | The retry of a committed capture is `invalid` if its metadata is unfit |
-| [277](bugs/bug-277-stream-across-restore.md) | A stream that was open before a restore reads and writes the restored books, though it names another history |
-| [278](bugs/bug-278-history-at-start.md) | A node that has just started commits writes that name another history |
-| [342](bugs/bug-342-rust-writes-to-another-history.md) | A Rust client that names the old history writes to restored books |
-| [279](bugs/bug-279-full-page-cursor.md) | After a restore, the feed accepts a full page's cursor from beyond the restored moment |
-| [280](bugs/bug-280-name-in-gap.md) | A look-up by name in a restore's gap says that the account did not exist |
-| [281](bugs/bug-281-old-restores-gap.md) | A recovery forgets the gap of a restore that 0.1.0 made, so one timestamp has two balances |
-| [282](bugs/bug-282-taken-reference-hidden.md) | A payment whose reference is taken is declined as `insufficient_funds` |
-| [283](bugs/bug-283-batch-blames-later-transfer.md) | An atomic batch blames a later `period_closed` ahead of the first transfer at fault |
-| [284](bugs/bug-284-rest-gets-two-answers.md) | A capture of the rest is an `id_conflict`, and its unchanged retry is `hold_expired` |
-| [285](bugs/bug-285-freeze-hides-ending.md) | A capture of a voided hold says `account_frozen` |
-| [286](bugs/bug-286-forced-batch-of-one.md) | An atomic batch of one transfer takes `force` |
-| [287](bugs/bug-287-frozen-capture-of-nothing.md) | A capture of nothing commits on a frozen account |
-| [347](bugs/bug-347-bare-transfer-is-no-duplicate.md) | A `Commit` with only a transfer is `committed`, and not `duplicate`, though that transfer had committed with other writes |
-| [288](bugs/bug-288-credit-limit-of-zero.md) | Go and Java drop a credit limit of zero, and report success |
-| [289](bugs/bug-289-import-prose.md) | `import` changes metadata that is prose |
-| [290](bugs/bug-290-account-list-cut.md) | `account list` stops at 50 accounts, and does not say so |
-| [291](bugs/bug-291-tenants-audit-unbalanced.md) | `audit` and the console tell a tenant's auditor that sound books do not balance |
-| [293](bugs/bug-293-query-not-utf8.md) | A query that is not UTF-8 finds another name, reference or tag |
-| [294](bugs/bug-294-declined-hold-expires.md) | A declined hold has an expiry in SQL |
-| [295](bugs/bug-295-padded-memo.md) | Any token that may write can store 4 MiB in a memo. Backups then do not restore, and one read takes three times a node's memory |
-| [298](bugs/bug-298-inspect-upgrades-a-disk.md) | `recover inspect` changes a disk of 0.1.0, and neither release then serves it |
-| [299](bugs/bug-299-step-six-again.md) | Running step 6 of "A lost majority" again takes the recovered cluster's majority away |
-| [301](bugs/bug-301-late-endings-on-a-large-pool.md) | Endings of expired holds on a large pool stay `outcome_unknown`, and its lists fail |
-| [353](bugs/bug-353-reference-after-lost-copy.md) | On a secure cluster, a payment whose reference exists in another namespace ends as `outcome_unknown` after a failover, though it was answered |
-| [302](bugs/bug-302-sweep-starved-by-expiries.md) | A sweep gets no outcome for as long as its payer's holds keep expiring |
-| [303](bugs/bug-303-details-of-a-payroll.md) | After one payroll, its account's statements with details never come, and take twice a node's memory |
-| [304](bugs/bug-304-long-ordered-batch.md) | A long ordered batch never gets its receipts from a library |
-| [356](bugs/bug-356-reversal-of-a-void.md) | An ordered batch stops, on every try, at the reversal of a voided or declined hold |
-| [344](bugs/bug-344-tag-cursor-in-gap.md) | After a recovery or a planned move, a listing by tag is refused its own cursor |
-| [240](bugs/bug-240-doubt-at-first-overload.md) | A write gives up as `outcome_unknown` at its first overload, long before its deadline |
-| [308](bugs/bug-308-store-errors-not-retried.md) | One broken listing, or one `RequestTimeout`, of S3 ends a backup or a restore |
-| [309](bugs/bug-309-follower-ends.md) | `backup --follow` ends if a directory archive is away for some seconds |
-| [310](bugs/bug-310-restore-newer-layer.md) | An interrupted restore does not go on if a follower has added a layer |
-| [352](bugs/bug-352-restore-across-upgrade.md) | A restore that 05fafd51 began cannot be finished after the upgrade |
-| [311](bugs/bug-311-verify-loops-on-damage.md) | With a bad page on the only survivor, `recover verify` asks to be run again for ever |
-| [345](bugs/bug-345-long-keys-in-the-past.md) | A new Rust client cannot read a key of 147 to 256 bytes at a timestamp |
-| [348](bugs/bug-348-one-bad-request.md) | One request that does not decode ends its whole stream |
-| [313](bugs/bug-313-text-redraws-the-terminal.md) | A payer's reference can redraw the statement in an operator's terminal |
-| [315](bugs/bug-315-tenant-of-account-zero.md) | The tenant whose span has account 0 reads who closed each period |
-| [318](bugs/bug-318-status-while-shut.md) | `status` succeeds on a recovered cluster that is shut |
-| [325](bugs/bug-325-missed-verification.md) | A disk that missed an earlier `recover verify` takes the next recovery back to the earlier one |
-| [326](bugs/bug-326-gap-between-old-moves.md) | After two moves under 0.1.0, the upgrade refuses reads between them |
-| [327](bugs/bug-327-keys-after-restore.md) | A restored cluster's backup lacks users' keys for moments well within the retention |
-| [328](bugs/bug-328-import-own-feed.md) | `import` declines a cluster's own feed, in two ways |
-| [329](bugs/bug-329-import-declined-id.md) | A declined line with an account in two legs uses up its id, so the mended file cannot be imported |
-| [330](bugs/bug-330-import-late-check.md) | Some malformed lines are noticed only after part of the file is in |
-| [331](bugs/bug-331-stream-message-too-large.md) | A stream's message of answers exceeds 4 MiB |
-| [333](bugs/bug-333-statement-through-9999.md) | Python and TypeScript refuse a statement through 9999-12-31 |
-| [335](bugs/bug-335-exit-codes.md) | A damaged feed in `digest`, and a missing token, exit with 1 in place of their documented codes |
-| [242](bugs/bug-242-misleading-texts.md) | Three messages mislead: of a capture above its hold, of a statement from before an account's opening, and of a void after a capture |
-| [252](bugs/bug-252-one-region-commits-alone.md) | One region committed alone |
-| [442](bugs/bug-442-blank-cluster-holds-its-write.md) | A blank cluster held its first write while two nodes were down |
-| [459](bugs/bug-459-settings-differ.md) | Settings that must agree could differ, and `status` passed |
-| [372](bugs/bug-372-empty-backup-hides-the-books.md) | An empty cluster's backup hid the books, and `restore` reported success |
-| [373](bugs/bug-373-shut-clusters-backup-preferred.md) | `restore --at` preferred a shut cluster's backup to a complete one |
-| [362](bugs/bug-362-farewell-of-another-log.md) | A plan applied one replica's farewell to a log that lacked its last entries |
-| [363](bugs/bug-363-earlier-recoverys-backup.md) | The runbook restored an earlier recovery's backup |
-| [360](bugs/bug-360-go-nameless-leg.md) | In Go, a leg with an empty name paid account 0 |
-| [361](bugs/bug-361-empty-legs-capture-all.md) | An empty list of legs captured the whole hold |
-| [364](bugs/bug-364-old-tenants-spans.md) | Books of 05fafd51 lost their tenants' spans in a restore or a move |
-| [375](bugs/bug-375-import-holds-on-shut-accounts.md) | An import mishandled holds whose accounts were frozen or closed |
-| [377](bugs/bug-377-tenants-export.md) | A tenant's `feed --for-import` passed for a whole export |
-| [370](bugs/bug-370-imported-sweep-on-credit.md) | An imported sweep drew on credit |
-| [369](bugs/bug-369-import-rounds-numbers.md) | `import` took metadata that differed in a long number's last digit for the same |
-| [368](bugs/bug-368-import-declines-captures.md) | `import` had captures declined that it used to refuse early, or to take |
-| [379](bugs/bug-379-second-restore-cursor.md) | After a second restore, `history_changed` named a wrong cursor |
-| [371](bugs/bug-371-batch-blames-on-a-stale-word.md) | An atomic batch blamed a later transfer on a row's stale word |
-| [366](bugs/bug-366-doubt-on-a-blank-cluster.md) | On a blank cluster, the Rust client forgot a try that was in doubt |
-| [367](bugs/bug-367-stream-with-no-history.md) | A stream that opened while its node could not learn the history was held to none |
-| [292](bugs/bug-292-console-statement.md) | The console showed a funded account as having no entries, and a frozen one as open |
-| [296](bugs/bug-296-stale-denylist.md) | Nodes that missed a recommission refused a voter for good |
-| [297](bugs/bug-297-damaged-directory-leader.md) | One bad bit in the directory's leader stopped the cluster after a blackout |
-| [382](bugs/bug-382-unopenable-store-in-blackout.md) | After a blackout, one store that could not be opened stopped the cluster |
-| [384](bugs/bug-384-recovery-forgets-leavers.md) | A recovery forgot which nodes were decommissioned |
-| [300](bugs/bug-300-scan-never-ends.md) | The scan after the upgrade never ended |
-| [383](bugs/bug-383-snapshot-on-a-slow-link.md) | Over a slow link a snapshot never ended |
-| [358](bugs/bug-358-copy-with-a-dangling-link.md) | A dangling link keeps a copied node from starting |
-| [305](bugs/bug-305-log-never-purged.md) | A node that restarted often never purged its log |
-| [306](bugs/bug-306-archive-memory.md) | With an archive, a node grew far beyond its memory |
-| [307](bugs/bug-307-write-memory.md) | Transfers with a few KB of metadata took small nodes beyond their memory |
-| [385](bugs/bug-385-indexes-of-holds.md) | Holds in force took a node beyond its memory |
-| [386](bugs/bug-386-memory-at-a-start.md) | A start took a small node beyond its memory |
-| [389](bugs/bug-389-first-ranges-clock.md) | Feeds and SQL on sound ranges waited for the ledger's first range |
-| [381](bugs/bug-381-blank-directory-with-a-history.md) | On a blank cluster, a request that named its history could not reach the directory |
-| [380](bugs/bug-380-java-tenants-feed.md) | In Java, a tenant could not follow its own feed |
-| [359](bugs/bug-359-python-hangs-at-exit.md) | A Python program can hang for ever as it exits |
-| [312](bugs/bug-312-largest-routed-batch.md) | An atomic batch within every limit was too large for the routing port |
-| [346](bugs/bug-346-tenants-scan-never-commits.md) | A tenant's transaction that scanned beyond its prefix could never commit |
-| [365](bugs/bug-365-commit-escapes-the-quota.md) | A commit whose transfer had two debits was not charged to the quota |
-| [374](bugs/bug-374-backup-follows-a-late-link.md) | A node wrote a backup's part outside its `backup_places` |
-| [314](bugs/bug-314-console-keeps-answers.md) | The console kept one token's answers on screen for the next |
-| [316](bugs/bug-316-revoked-watch.md) | A revoked token's `Health/Watch` stayed open |
-| [317](bugs/bug-317-status-while-empty.md) | `status` said that all was well while a replaced node had 1 of its 43 replicas |
-| [319](bugs/bug-319-console-green.md) | The console was green while `status` failed |
-| [320](bugs/bug-320-console-wrong-clock.md) | A wrong clock on the console's node blamed the others, and then froze the charts |
-| [321](bugs/bug-321-ready-on-clocks-set-back.md) | After a restart on clocks that were set back, every node was ready and nothing was served |
-| [322](bugs/bug-322-ready-while-cut-off.md) | A node with no replica stayed ready while it was cut off |
-| [323](bugs/bug-323-failures-not-counted.md) | Failed items of batches, and requests whose clients hung up, never counted towards `RequestsFailing` |
-| [324](bugs/bug-324-zone-forgotten.md) | `TwoZonesImpaired` forgot a zone that had been down for a day |
-| [357](bugs/bug-357-page-over-its-limit.md) | A page of the feed exceeded its limit |
-| [332](bugs/bug-332-batch-past-its-deadline.md) | A large batch was answered after its gRPC deadline |
-| [349](bugs/bug-349-long-head.md) | An HTTP/1.1 head beyond 64 KiB was served |
-| [334](bugs/bug-334-token-commands-one-node.md) | `token` commands went to the lowest node, whatever `--address` said |
-| [336](bugs/bug-336-examples-that-fail.md) | Three things that the developers' pages say to do cannot be done |
-| [337](bugs/bug-337-console-smaller-faults.md) | Smaller faults of the console |
-| [338](bugs/bug-338-documents-disagree.md) | The documents contradict each other in 20 places |
-| [339](bugs/bug-339-cases-that-fail-by-themselves.md) | Three cases of `make faults` fail for reasons of their own |
-| [397](bugs/bug-397-store-given-up-for-a-damaged-replica.md) | A node set aside the only whole log |
-| [396](bugs/bug-396-late-part-of-a-backup.md) | A part could land in a backup's folder after the backup had failed |
-| [410](bugs/bug-410-late-expiry-declines-a-hold.md) | An imported hold's late expiry had a later export's hold declined |
-| [376](bugs/bug-376-import-retry-false-expiry.md) | After an import, a hold's retry said that it lasted 30 days |
-| [388](bugs/bug-388-old-decline-frees-its-id.md) | A decline of 0.1.0 left its id free under its other debited accounts |
-| [387](bugs/bug-387-others-keys-in-routes.md) | A tenant was given other tenants' names |
-| [391](bugs/bug-391-damaged-small-files.md) | After a blackout, one damaged small file stopped the cluster |
-| [401](bugs/bug-401-opposite-sweeps.md) | Sweeps in opposite directions aborted each other |
-| [398](bugs/bug-398-barred-sweep-loses-its-place.md) | An attempt that was barred went to the back of its queue |
-| [399](bugs/bug-399-merge-tried-for-ever.md) | Placement kept stopping a range that could not merge |
-| [407](bugs/bug-407-credits-behind-a-doubt-memory.md) | Credits behind a transfer in doubt took small nodes beyond their memory |
-| [406](bugs/bug-406-pool-without-checkpoint.md) | A pool with no room for its index became unreadable |
-| [408](bugs/bug-408-crowded-payloads.md) | A crowded account with metadata held up other accounts |
-| [403](bugs/bug-403-paging-through-a-pool.md) | Paging through a pool's holds took time by the square of their number |
-| [404](bugs/bug-404-sum-of-metadata.md) | A sum of accounts' metadata had no bound in bytes |
-| [405](bugs/bug-405-feed-on-a-terminal.md) | `tallydb feed` sent a payer's control characters to the terminal |
-| [390](bugs/bug-390-cross-check-waits-in-turn.md) | A cross-check waited for each range of users' keys in turn |
-| [393](bugs/bug-393-wrong-authority-exit-code.md) | A command with the wrong `--ca` was told to try again |
-| [395](bugs/bug-395-negative-amount-held.md) | A refused capture spoke of "the -60 that was held" |
-| [411](bugs/bug-411-name-said-to-differ.md) | A copy of a tenant's opening was told that the name differs |
-| [402](bugs/bug-402-one-node-two-zones.md) | One dead node paged as two zones |
-| [400](bugs/bug-400-closing-scan-in-turn.md) | The simulator's closing scan read each range in turn |
-| [409](bugs/bug-409-pools-wait-too-long.md) | Voids ran out of time if many pools' indexes did not fit |
-| [416](bugs/bug-416-voids-behind-turns.md) | Other pools' plain payments made one pool's voids time out |
-| [413](bugs/bug-413-import-frees-an-old-declines-id.md) | An import freed the id of a decline of 0.1.0 |
-| [417](bugs/bug-417-lab-recover-waits-for-a-leaver.md) | `lab recover` waited for a decommissioned node |
-| [420](bugs/bug-420-history-only-from-the-stream.md) | The libraries learned their history only from the stream |
-| [485](bugs/bug-485-first-batch-in-two-clusters.md) | A library's first large batch could be paid in two clusters |
-| [494](bugs/bug-494-parents-cursor-skips-actions.md) | A parent's cursor skipped what a restored cluster had logged while it was blank |
-| [495](bugs/bug-495-nodes-count-dead-leases.md) | The lists of nodes counted the lease and the load of a range with no leader |
-| [497](bugs/bug-497-half-of-the-votes.md) | `status` passed although one region had half of a range's votes |
-| [423](bugs/bug-423-short-timeout-on-an-idle-feed.md) | A library with a short timeout got `unavailable` from an idle feed |
-| [438](bugs/bug-438-second-plan.md) | A second recovery plan preferred a disk with an abandoned plan, and opened without payments that kept disks held |
-| [493](bugs/bug-493-recovery-knows-no-regions.md) | After the loss of a region with a majority, a recovery doubted commits that it had, and stayed shut |
-| [436](bugs/bug-436-root-leaves-the-owners-token.md) | After a start as root, a rollback went unnoticed |
-| [437](bugs/bug-437-image-from-before-an-emptied-disk.md) | After disks had been emptied twice, a rollback went unnoticed |
-| [424](bugs/bug-424-commit-under-two-tokens.md) | A `Commit` took effect twice under two kinds of token |
-| [425](bugs/bug-425-revoked-at-the-deadline.md) | A revoked token still paid on the node that was asked |
-| [426](bugs/bug-426-action-page-ahead.md) | The action log gave a `through` in the future |
-| [427](bugs/bug-427-dated-statement-wraps.md) | A statement by business date showed a wrapped balance |
-| [419](bugs/bug-419-tenants-scans-lack-a-capture.md) | A tenant's feed and scans lacked a capture that its look-ups showed |
-| [431](bugs/bug-431-tenant-finds-another-hold.md) | A tenant's look-up by reference gave another hold |
-| [432](bugs/bug-432-imported-capture-of-nothing.md) | The retry of an imported capture of nothing was an `id_conflict` |
-| [433](bugs/bug-433-stopped-batch-hides-a-commit.md) | A stopped ordered batch said that a committed payment was not sent |
-| [434](bugs/bug-434-tenants-and-outsiders-payments.md) | A tenant got four answers about outsiders' payments that the manual does not give |
-| [439](bugs/bug-439-pointer-before-its-decline.md) | An import stopped for good at a pointer whose decline had not been sent |
-| [415](bugs/bug-415-chain-of-sweeps.md) | A sweep in the middle of a chain stayed `overloaded` |
-| [418](bugs/bug-418-declines-wait-for-indexes.md) | Declines and sweeps on many large pools ran out of time |
-| [412](bugs/bug-412-stored-padded-captures.md) | A padded hold's look-up took a node beyond its memory |
-| [392](bugs/bug-392-snapshot-on-a-slow-detour.md) | A snapshot on a slow detour never ended |
-| [421](bugs/bug-421-libraries-keep-a-cut-off-node.md) | The libraries stayed on a cut-off node |
-| [422](bugs/bug-422-libraries-refuse-large-batches.md) | The libraries refused large batches |
-| [428](bugs/bug-428-comparison-waits-in-turn.md) | `range verify` hashed a merged range once for each range that it had absorbed |
-| [429](bugs/bug-429-place-lost-with-the-coordinator.md) | A queued write lost its place whenever its coordinator's lease moved |
-| [440](bugs/bug-440-queue-is-unavailable.md) | A write that found no turn on a busy account was `unavailable` |
-| [443](bugs/bug-443-current-disk-on-an-old-machine.md) | A current disk counted as forgotten on its node's earlier machine |
-| [430](bugs/bug-430-go-passes-on-headers.md) | Go passed on the gRPC headers of its caller's context |
-| [435](bugs/bug-435-outage-behind-a-cache.md) | A test of the archive's outage could fail by chance |
-| [441](bugs/bug-441-apply-meets-its-own-lock.md) | `recover apply` could fail to lock a log that it had just closed |
-| [444](bugs/bug-444-bench-on-real-books.md) | `bench` moved customers' money |
-| [445, 486](bugs/bug-445-mistyped-place.md) | A backup to a mistyped place was saved under the current folder |
-| [446](bugs/bug-446-read-committed.md) | Under `READ COMMITTED`, a later query missed an acknowledged transfer |
-| [447](bugs/bug-447-business-date-in-sql.md) | The manual's SQL for a business date gave another total than the API |
-| [448](bugs/bug-448-conversions-in-sql.md) | Like conversions showed in SQL as dollars or euros at random |
-| [449](bugs/bug-449-console-hot-accounts.md) | The console showed a tenant other tenants' hot accounts |
-| [450](bugs/bug-450-console-dead-range.md) | The console showed a range with no majority as led and busy |
-| [451](bugs/bug-451-log-reader-stalls.md) | A node hangs if nothing reads its standard error |
-| [452](bugs/bug-452-idle-connections-take-all-files.md) | Idle connections end a node as if its disk had failed |
-| [454](bugs/bug-454-silent-name-server.md) | One silent name server keeps a restarted node out |
-| [455](bugs/bug-455-cancelled-calls.md) | A burst of time-outs closes a gRPC connection |
-| [456](bugs/bug-456-small-messages.md) | A slow reader of a stream lost its connection |
-| [457](bugs/bug-457-vanished-sql-clients.md) | 100 vanished SQL clients locked everyone out |
-| [458, 463](bugs/bug-458-expired-certificate.md) | Certificates were read only at a start |
-| [460](bugs/bug-460-verify-takes-overload-for-an-answer.md) | `range verify` failed on a healthy cluster of small nodes with an archive |
-| [461](bugs/bug-461-addresses-with-spaces.md) | Spaces in a list of addresses turn failover off |
-| [462, 464, 465](bugs/bug-462-pem-files.md) | Certificates that are taken now, and fail later |
-| [466](bugs/bug-466-encoded-prefix.md) | An S3 prefix with `ü` or `~` was stored under another name |
-| [467](bugs/bug-467-leap-second-and-manifest.md) | A leap second's announcement, and RocksDB's manifest |
-| [470](bugs/bug-470-jdbc-metadata.md) | Some of JDBC's metadata calls failed |
-| [471](bugs/bug-471-fdw-and-sequelize.md) | `postgres_fdw` and Sequelize could not connect |
-| [472](bugs/bug-472-console-lesser-faults.md) | The console's lesser faults |
-
-## Existing tests that were changed
-
-Each such change is to be checked by somebody who did not write it.
-
-| Bug | Change | Checked |
-|---|---|---|
-| 271 | `ports/http.rs` no longer expects an empty `at` to work, and `ports/backup/gaps.rs` sends no empty `after` to the action log | Right, by a tester's reading |
-| 279 | `ports/backup/gaps.rs`, the ledger's `tests/feed.rs`, the simulator's `recoveries/readers.rs` and the black-box check of the feed let a full page run on to a marked cursor | A tester found them weaker on `limit`, by as much as the fix's stated cost, and stricter on marks. The lead read it too |
-| 266 | The simulator's workload also requires that reversals keep their order | A tester found it stricter on order, but blind to bug 356 |
-| 251 | `ports/leavers.rs` looks for the id within the file, which now ends with a checksum | As strict, by a tester's reading |
-| 299 | `tests/runbook/test.sh` runs each step twice, and expects a repeated restore to be refused | As strict, by a tester's reading. The lead read it too |
-| 295 | `ports/metadata.rs` stored unfit metadata through this very hole. It now asserts the refusal, and loads the same records by a restore | As strict, by a tester's reading. The lead read it too |
-| 253 | The black-box `torn-recovery` restores `--at` the cut, the simulator's `torn.rs` asserts on `doubt`, and the runbook's test wants a whole transfer from after the cut restored | A tester found the last two as strict, and the lead read those too. The tester found that `torn-recovery` no longer checked the backup beyond the cut. It now restores all of it too, and another tester found that this only adds checks. It requires a 404 for a torn transfer |
-| 266 | `late_ordered_copy.py` compares the stored timestamps of both items, since the second may now be `unavailable` | Read by the keeper of the cases, who did not write it |
-| 330 | `import_late_check.py` gives its holds a week, since an expiry in 2116 is now refused | Read by the keeper of the cases, who did not write it |
-| 262 | `tenant_name_race.py` accepts a 409 for the unconfined opening, if the tenant has opened another account under that name | Proposed by the fixer, and narrowed by the keeper of the cases |
-| 271 | `empty_business_date.py` no longer passes if a document concedes the fault | Not yet |
-| 240 | The mock in the simulator's `captures.rs` now says that a copy was lost, as the router does | As strict, by a tester's reading |
-| 279 | The checks of the feed in the simulator and the black-box suite counted a page as full if it was cut back to a mark | A tester found them loosened: they excused bug 354. Undone |
-| 331 | `stream_answer_too_large.py` tries 100 times, since 10 missed the bug once | Not yet |
-| 343 | The archive's `tests/memory.rs` published one slice four times, which is now refused. All four now upload before any publishes, under the same limit | As strict, by a tester's reading |
-| 273 | `retry_after_import.py` exports with `--for-import` | The keeper of the cases found that less strict, and kept the old form too, as cases that are expected to fail |
-| 285 | The simulator's `captures.rs` plants this bug to get an old record. The checkers require the documented order of reasons | A tester found a draft of the Rust changes as strict or stricter. Another found the black-box suite's stricter |
-| 335 | `tests/lab.rs` expects exit code 2, and not 1, from a `status` that names no lab | As strict or stricter, by a tester's reading |
-| None | The test of an export in an outage, in `ports/outages.rs`, asks for a moment within the outage. On a busy machine, the lone survivor could answer for the earlier one | As strict or stricter, by a tester's reading |
-| 271 | SQL's test of `tallydb.as_of` goes back to the present with `RESET`, and expects `''` to be refused | As strict or stricter, by a tester's reading |
-| 352 | `ports/backup/stores.rs` was changed with the fix | As strict or stricter, by a tester's reading |
-| 339 | `power_loss.py` waits for `status` before `range verify`, and the flood of `crowded_revocation.py` has a process of its own | Read by a tester |
-| 357 | The checks of the feed are again as strict about `limit` as in 05fafd51 | A tester found that two checks had been lost with that. They are back |
-| 252 | `one_region_commit.py` has nine nodes, since with ten it often passed in spite of the bug | As strict or stricter, by a tester, who saw it fail on 05fafd51 |
-| None | The simulator's `torn.rs` warms up, so that its race is staged on every world seed | As strict, by a tester's reading |
-| 297, 312 | The finders' scripts could no longer stage their faults, so the fault cases are adapted copies. That of bug 312 holds with the fix of bug 295 alone | Not yet |
-| 376 | `moving_in/retries.rs` compares `expires_at`, and the control of `import_retry_has_false_expiry.py` has 60 days | As strict or stricter, by a tester's reading |
-| 378 | `import_last_export_after_expiry.py` was changed to require the refusal | A tester refused that. The case is back, as an expected failure |
-| 388 | `old_decline_frees_its_id.py` waits for the scan | A tester found it less strict, so the window has an expected failure of its own |
-| 273 | The simulator's `--cards` also sends an import's writes, so older seeds give other runs | Its checks are as strict, by a tester's reading |
-| 400 | The simulator's closing scan reads eight ranges at a time, with the same limit | Its checks are as strict, by a tester's reading, but that limit now allows slower pages |
-| 387 | `tenants/routes.rs` requires that nobody's cursor has a key | Stricter, by a tester's reading |
-| 305, 331, 386 | One test of each passed without its fix. They were replaced, and then seen to fail | At least as strict, by a tester's reading. But they no longer cover a clean start (386), or many small answers (331) |
-| 252 | The plan's tests expect six voters, where a lone holder used to replace one | As strict, by a tester's reading |
-| 252 | The new generated test of regions failed at seed 290, where a running zone jumped to another region. Its zones are now silent for 5 s before they move | Not yet |
-| 391 | `every_flipped_bit_in_a_note_is_noticed` first deletes each note's copy | As strict, by a tester's reading |
-| 391 | `kept.rs` no longer damages `decommissioned`, and `damaged_store_in_blackout.py` leaves a sound copy | A tester found both weaker. A node without either copy stays down on purpose, and `kept.rs` now damages that file again |
-| 397 | Its scenario asks at every millisecond of the start | Not yet |
-| 54 | `large_reads.py get mixed --smallest` took the place of `sustained_reads.py 128` | A tester refused that. Both are now listed |
-| 357 | The ledger's tests of the feed excuse the open part of bug 279, and allow a page that is full by size an eighth more. In the tests of gaps, the helper that follows the feed takes a page of two changes for its end | A later reader found both weaker. The size and the helper are strict again, by the lead's reading |
-| 409 | The scenario of pools that take turns also sends declines, since voids no longer rebuild indexes | As strict, by a tester's reading |
-| 364 | The simulator's validator lets a gateway use the census's row | Looser by that one key, by a tester's reading |
-| 351 | The test of a copy's token writes unvouched tokens, and a new one requires that a copy which served deletes its original's. Tests of one fixture take turns | A tester found that it no longer checks that a move deletes a vouched token. That is not mended |
-| 252 | `slow_zones_in_one_place_do_not_become_regions` now demands a repair only once most zones are quick. It had demanded one on the very reports on which the test of a hub forbids it | Weaker on liveness, by another fixer's reading. That is a cost of the fix |
-| 240 | `doubt_at_first_overload.py` is overloaded by sweeps and round trips, since its flood no longer did that. It is broken on 05fafd51 | The same verdicts and limits, by another fixer's reading. It no longer covers a flood |
-| 435 | Two tests of the archive restart the nodes if their caches hide the outage | As strict, by another fixer's reading |
-| 418 | The scenario of pools that take turns has nine short holds in a round, and not one | As strict, by another fixer's reading |
-| 421, 422 | The libraries' stand-in node answers the new probe, and ordered tries are also played with large batches | As strict, by another fixer's reading |
-| 351, 331, 386 | The tests of a moved token, of small answers on a stream and of a clean start's memory have their lost strength back | As strict or stricter, by another fixer's reading |
-| 417 | A lab no longer waits for a node that says that it is decommissioned | Rightly looser by that case, by another fixer's reading |
-| 424 | The simulator's validator lets a gateway look up and claim a commit's id | Looser, and needed, by another fixer's reading |
-| 438 | The testers' new cases must now keep the payments, or be refused with advice that does | Not by a second reader |
-
-## Costs
-
-The standard mix ran at 200,000 transfers a second, alternately on 05fafd51 and on 8bd56e6c, in release builds without SQL. Five nodes and the generator shared 32 EPYC cores and one disk.
-The command was `SEED=1 DURATION=20 PATIENCE=130 DETAIL=timeline benchmarks/run.sh standard:200000`. Every run was verified, and no request failed.
-
-| Runs 1, 2 and 3 | 05fafd51 | 8bd56e6c |
-|---|---|---|
-| Commit p50, ms | 20.0, 16.4, 19.7 | 18.5, 20.2, 21.3 |
-| Commit p99, ms | 75.6, 436.7, 263.2 | 77.6, 420.9, 434.2 |
-| Read p50, ms | 8.1, 8.6, 10.3 | 8.7, 11.0, 11.2 |
-| Nodes' CPU for a transfer, µs | 62.4, 66.5, 73.2 | 66.3, 74.9, 71.3 |
-| The cores' wait for their host, s | 0.6, 0.7, 6.8 | 1.2, 16.7, 11.1 |
-
-The median CPU is 7% higher. But the ranges overlap, and the host was busier in the new build's runs, so these neither show a cost nor rule one out.
-
-The same was done with 1b48af1c. Again every run was verified, and no request failed.
-
-| Runs 1, 2 and 3 | 05fafd51 | 1b48af1c |
-|---|---|---|
-| Commit p50, ms | 16.7, 17.4, 17.1 | 16.4, 17.0, 15.7 |
-| Commit p99, ms | 168.1, 116.4, 167.4 | 55.1, 132.4, 37.9 |
-| Read p50, ms | 8.7, 9.3, 9.0 | 8.5, 9.0, 8.1 |
-| Nodes' CPU for a transfer, µs | 68.6, 68.0, 67.8 | 67.1, 68.7, 64.0 |
-| Bytes written for a transfer | 656, 646, 645 | 686, 681, 688 |
-| The cores' wait for their host, s | 1.5, 13.2, 2.4 | 1.2, 6.8, 0.5 |
-
-These show no cost in time, though the host was busier in the old build's runs. About 6% more bytes are written, for a reason that has not been looked for.
-
-And with 54d457ca, the last change to the code. Every run was verified, and no request failed.
-
-| Runs 1, 2 and 3 | 05fafd51 | 54d457ca |
-|---|---|---|
-| Commit p50, ms | 17.2, 21.2, 42.3 | 17.5, 32.6, 39.1 |
-| Commit p99, ms | 107.5, 73.6, 124.5 | 62.7, 87.9, 383.0 |
-| Read p50, ms | 8.9, 11.9, 26.8 | 8.4, 20.1, 21.4 |
-| Nodes' CPU for a transfer, µs | 68.3, 66.4, 64.5 | 65.0, 68.4, 65.4 |
-| Bytes written for a transfer | 677, 640, 615 | 651, 594, 580 |
-| The cores' wait for their host, s | 3.5, 57.7, 220.4 | 2.2, 145.9, 162.5 |
-
-CPU and bytes show no cost. The host was so busy after the first pair that latency neither shows one nor rules one out.
-In the new build's last run the p99 climbed to 545 ms over the last six seconds, for no known reason.
-
-Each bug's entry has its own cost. These matter most:
-
-- Disks are of format 11 and messages of format 12, so the upgrade stops every node.
-- Bug 262, in one run of a debug build on a busy machine: a batch of 10,000 unconfined transfers on a secure cluster took 0.31 s without references and 0.64 s with them. There is no figure from before. An ordered batch of 200 whose references were all taken in the other namespace took 12 s.
-- A node stays down if both copies of its `decommissioned` or `drains` file are damaged (251), and `backup` fails while the newest folder cannot be read (250).
-- One misspelt name holds up the rest of its ordered batch (266).
-- An archive's file of 05fafd51 that has a needless closing cannot be made again byte for byte. If it is damaged before eviction, its history stays on the nodes (268).
-- A restored cluster refuses about one plain `after` in a thousand, unless it is a whole microsecond (357).
-- While a region is away, a range has three or four live voters (252).
-- A node with no directory for 10 s believes a refused peer's newer denylist (296).
-- A Go program that uses account 0 must say so (360).
-- A small node takes fewer credits behind a doubt (407). That is open, as bug 414.
-- Every node needs `regions`, and of three regions or more, a range whose voters are all in one takes no writes (252).
-- Five scripted loads of contended sweeps commit up to 28% fewer requests (415).
-- A snapshot takes about eight round trips to reach its full chunks (383).
-- In one run, 18 impatient consumers of the feed on 600 ranges cost the nodes 26% more CPU, for 12% more changes (71).
-- Putting back a majority of old disks, after empty ones have served in their place, needs `recover` (437).
-- Until the census of namespaces has ended, 5,000 transfers with references took 1.6 to 1.9 s, against 0.3 s, on a debug build and a busy machine (364).
-- Two clusters of one name on one machine delete each other's boot tokens (351). So the tests of a fixture take turns.
-- Books that 0.1.0 began take no payment until their [migration](one-migration.md) has ended (388, 419).
-- A node whose token's path has changed walks the machine's memory file systems once (351).
-- Verifying a recovery from disks of 0.1.0 reads as much as a full backup (255), and a recovery can repeat the upgrade's scan (256).
-- Beyond 3 MiB on a statement's page, a transfer's further entries do not repeat its metadata (303).
-- The first use of a copied store waits until it is on the disk (340).
-- The decline of a transfer with a reference or an original can take one more round trip (282).
-- A sweep that keeps meeting expiries is stamped up to a second ahead, and the next commits on its accounts wait for that (302).
 
 ## Admitted faults and limits
 
@@ -479,7 +144,7 @@ A tester has since tried many of the rows. Its finds have numbers, but its notes
 | K35 | A hand-made routing client can store unreadable metadata | Bug 295 is fixed |
 | K36 | The published digest passes 65,536 copies of a line (only `tallydb digest` checks). It leaves out declines, users' keys, the action log and a batch's order | Not yet tried |
 | K37 | All feed calls and scans through one gateway or relay have one owner, so one client can shut out the others there | Not yet tried |
-| K38 | Tokens never expire. A revocation takes a second, or a minute with no directory. Nothing is encrypted at rest. A backup may go unlogged. An `app` can pay from any account | Stays a limit |
+| K38 | A token expires only if it was made to. A revocation takes a second, or a minute with no directory. Nothing is encrypted at rest. A backup may go unlogged. An `app` can pay from any account | Stays a limit |
 | K39 | After a blackout, or an upgrade, a range needs all five nodes. Most voters on copied files or at new addresses never serve | Stays a limit |
 | K40 | A merge closes its range while the neighbour has no majority | Stays a limit |
 | K41 | A secure cluster stops after a minute with no directory. A rebooted node writes only once the directory grants it a lane, and lanes can run out | Stays a limit |
@@ -492,216 +157,3 @@ A tester has since tried many of the rows. Its finds have numbers, but its notes
 | K48 | After an upgrade, first debits of long accounts, and all reads by date, are `unavailable` until a scan has passed | Stays a limit |
 | K49 | A decline whose reason is in a failed archive is `outcome_unknown`. A merge through a large payer's archived ids fails again and again, and stops its range for 2 s each time. A file that no log names stops archiving | For the merge, bug 399 is fixed |
 | K50 | Disks grow for good. No archive has held over half an hour of load. Small files and partitions are never joined. A zone away for over 2 GiB of log is copied whole | Stays a limit |
-
-## The latest testers
-
-Most found new bugs, so the list above is not complete.
-
-| Part | Build | Finds | What was sound |
-|---|---|---|---|
-| The last fixes of boot tokens, plans and commits | 54d457ca | Bug 443, and more of bugs 424 and 438 | 12 replacements of a disk on its own machine, and 16 rounds of broken links and detours |
-| The fixes of tenants, statements and imports | 0fd4b683 | More of bug 424 | 7,485 commits, most raced under both tokens, and 6,144 retries after archiving, a restore and a recovery |
-| The fixes of regions, snapshots and plans | 0fd4b683 | Bug 442, and more of bugs 252 and 438 (twice) | 40 random sequences of plans, and four catch-ups on links from 512 kbit/s |
-| The fixes of holds, contention, the feed and the libraries | 0fd4b683 | None | About 174,000 outcomes replayed against a model, and 65,000 receipts of large batches. Its checkers had no planted errors |
-| Upgrades from both releases | b379bda6 | Bugs 431 to 433 and 439, and more of bug 296 | About 100,000 compared reads and retries, and 116 power cuts in a first start |
-| Membership, regions and blackouts | b379bda6 | Bugs 436 to 438 | 221,617 commits through 135 rounds of faults, 55 recoveries and 26 blackouts |
-| Clients' records against every promise | b379bda6 | None. Bugs 424 to 426 were still open | 108,446 calls. It reached all promises but one, most of them in part |
-| Clients' records against every promise | c8883fb3 | Bugs 424 to 426 | 64,377 calls through 25 faults, and the other staged checks |
-| The four libraries and SQL | c8883fb3 | Bugs 419 to 423 | 10,500 random writes through five drivers, and 350 snapshots of SQL under faults |
-| Declines, holds and batches with other features | c8883fb3 | Bug 427 | 203,933 events against a model, over HTTP only, in about ten minutes. Which pairs they covered was not measured |
-| Clients' records against every promise | acf2d3b4 | Bug 411 | 376,276 calls through about 250 rounds of faults, 10 restores and 11 recoveries. Of 224 promises 45 held, 104 held in part, and 75 were not checked. The checker caught 32 of 32 planted errors. Three of its checks were loosened after they objected, and nobody has reviewed that |
-| Backup, recovery, regions and blackouts | acf2d3b4 | Bug 397, and more of bugs 252 (twice) and 384 | 6,525 requests through 12 blackouts, 9 moves, 12 recoveries and 10 restores |
-| Health, limits and memory | acf2d3b4 | Bugs 402 and 406 to 409 | 568,000 items under short deadlines, and no false alarm in 784 runs of `status` |
-| The fixes of imports, cursors and the upgrade's scan | 7b3ed7a5 | Bugs 410 and 413, and more of bugs 375 and 376 | 4,218 requests through random imports, 1,748 waiting pages, and four ways to upgrade |
-| The fixes of regions, blackouts and boot tokens | 1b48af1c | Bug 417, and more of bugs 252 (three times), 351 and 397 | 21 blackouts with damaged small files, 14 real power cuts, and 108 tries to use a tenant's reference again |
-| The fixes of contention and memory | 1b48af1c | Bugs 415 and 416 | 22,320 outcomes on large pools under faults, and 203 walks of the list of ranges |
-
-No tester has tried the last changes for bugs 54, 375, 376, 397 and 407, or the fix of bug 402. Those of bugs 396, 399 and 404 were only read.
-
-A tester tried the fixes of bugs 364, 409 and 413 on single nodes of 951b1332, and found nothing that repeated. The fixes of bugs 410 and 416 were tried only in small cases, and those of bugs 430, 435 and 441 by no tester.
-
-Their leads, not yet tried:
-
-- Unreleased builds with messages of format 12 cannot all talk to each other, though they do not say so.
-- In one of 50 rounds with two processes under one id, both exited with 7. The id stayed down until `replaced` was deleted.
-- By reading, a tenant may be listed with too short a span, if only a narrower token of its survives the upgrade.
-- After two restores under 0.1.0, reads in the first gap are answered. That release seems to have stored nothing of it.
-- A `backup --follow` of 05fafd51 that ran through the upgrade had printed no error 8 s later.
-- A tenant's hand-made void on the routing port was not tried, though a void may now release an outsider's allowance (434).
-- After three slow catch-ups, `range verify` said that not every range is safe. Its table prints `\u000a` between checksums that differ.
-- `abandoned_polls.py` and `cached_metadata.py` once failed on a debug build and a busy machine.
-- `holds.captured` is null for a hold with no capture, which the manual does not say. Go's test driver panics on an early `outcome_unknown`.
-- Seen once: with the archive away, a new transfer that repeats a revoked tenant's reference is `unavailable` (364).
-- An atomic batch that gives one account two currencies is `invalid`, which no document says.
-- Accounts with credits behind a doubt once stayed unreadable for 62 s after the dead nodes had returned.
-- After a partition, `status` passed while a node's safe time was up to 47 s behind. That lasted under a second, but a slow link may stretch it.
-- `recover inspect` says to stop the node for any failure to open `lock`.
-- A secure node's HTTP port as `--address` exits with 4.
-- If `recovery` is damaged between `recover apply` and the first start, the new cluster waits for an operator.
-- An import's wait of ten seconds lets more holds run out between two imports (378 and 410).
-- In `large_deletes.py`, one of three commits is not answered as committed.
-
-## Earlier testers
-
-Five tested the builds from f5884408 to 895adfa7, and each found new bugs. Two more were stopped early. Their notes were lost with their machine, so only the finds that had become bugs remain.
-
-| Part | Finds |
-|---|---|
-| Backup, restore, import and recovery, with tenants | 8, among them bugs 364, 372, 373 and 375 to 378 |
-| The admitted limits | 11, among them bugs 374, 379 and 382 to 385 |
-| Clients' records against every promise. 201 of 224 held | Bugs 380 and 389 |
-| The fixes that nobody had tried | 3, among them bug 381 and more of bug 351 |
-| The fixes of the ledger and of imports | 4, among them a loss that the first fix of bug 376 had brought |
-| The fixes of recovery and regions, stopped early | A loss that the first fix of bug 252 had left |
-
-Three tested 05fafd51 while the fixes were being made. Each found new bugs, so the list above is not complete.
-
-Two more then read the fixes, and tried to break them on real nodes. They found bugs 350 to 356. All of those but 350 came with the changes since 05fafd51.
-
-### Storage under real power cuts
-
-It found bug 343. Otherwise 94 cuts on ext4, about half of them torn, gave no loss and no wrong answer. Those five runs had sealed epochs, levels of ids,
-an archive that lost power too, bad pages, lost table files, wiped nodes and snapshots in parts. Only one cut surely met a wiped node before it had caught up.
-Three more runs were not counted: a mistake in the checker spoiled two, and one filled its volumes.
-
-Leads, not yet tried:
-
-- Two polls of the feed over archived history got 503 or 429 twelve times running, on a very busy machine. The polls went to changing nodes.
-- `range verify` took up to two minutes on 2 million transfers that were mostly archived.
-- Not reached: a damaged level, cuts during a merge of levels or with several sealed epochs, XFS and S3.
-
-### The Rust client, general transactions and streams
-
-It found bugs 341, 342 and 345 to 348. Four runs recorded 152,103 transactions and reads through about 80 faults. A replay in timestamp order found only bug 282.
-Real-time order was not checked in the run with lying clocks. Also sound: streams through a SIGTERM, retries across a restore, progress among 120 rivals, and the largest transactions.
-
-Leads, not yet tried:
-
-- Rivals that scan and insert slow each other badly: with zones 30 ms apart, 4 made 28 commits in 10 s, and 40 made 7. The machine was overloaded.
-- Seen once each: a sweep that `find_transfer` returned is `invalid` if it is sent again. `Transaction::finish` with a bad id throws the writes away.
-- By reading: a tenant's `commit_in_order` that meets a taken reference gives `Unintelligible`.
-- Not reached: a tenant's Rust client under faults, transactions across a recovery or real power cuts, retries of commits that were archived, and relays.
-
-### Clients' records against every promise
-
-It found bugs 340, 344 and 349. Its last run had 90,000 writes, 32,000 reads and 5,400 transactions on keys, through 63 faults and four recoveries.
-No run of that load paid twice, gave a wrong balance, statement or page of the feed, or lost an acknowledged commit from before a recovery's cut. With one payment dropped on purpose, 15 checks failed.
-
-| Of 224 promises | |
-|---|---|
-| 181 | Held, in checks that often cover only a part of the promise. Bug 340 breaks two of these outside that run |
-| 15 | Broken, by bugs 241, 262, 263, 267 to 269, 275, 283, 285, 286, 344 and 349 |
-| 6 | Marked broken by six refused reads after a recovery. The three that were logged are bug 344 |
-| 11 | Their faults lost nothing, but their own terms were not judged |
-| 11 | Not checked |
-
-Leads, not yet tried:
-
-- A move that keeps every disk still leaves a gap. It covered 1 to 3 s of acknowledged commits, whose timestamps are then `history_changed`.
-- Not reached: the Rust client's own transactions, levels of ids, S3 and lost packets.
-
-### The fixes of imports, backups and recovery
-
-It found bugs 350 to 352 and 355, on debug builds. Sound: 39 random histories that were imported in three ways, 24 more whose every request was retried, 12 planned moves under load, and one torn recovery.
-It only read the fixes of bugs 250, 254 to 256, 298, 308, 309 and 343, and did not read that of 340. It neither killed nor paused a node under load.
-
-### The fixes of wrong answers
-
-It found bugs 353, 354 and 356, on debug builds. Sound: the declines among 4,084 racing writes, tenants' views over 700 random requests, cursors across two restores, and empty or unreadable parameters.
-It ran the check of records again on e27f8d05, which had only the first fixes: 186 promises held, and known bugs broke 16. That check has not been run on the later fixes.
-It only read the changes to the libraries and to SQL, and the fixes of bugs 277 and 278.
-
-Leads, not yet tried:
-
-- [Deciding a decline](deciding-a-decline.md#what-is-left) has leads of its own.
-- A tenant's feed leaves out a partial capture that moves none of its accounts. That may be meant.
-
-### The last fixes
-
-A sixth tester found bug 358, on a debug build of 8bd56e6c. Sound: declines together with tenants' names and references, in 1,006 payments under nine kills and pauses and 1,070 racing writes, and the fixes of bugs 290, 302, 313, 340, 347, 353 and 355.
-For bugs 301, 318 and 331 it only ran their cases. No tester has tried the fixes of bugs 242, 350 to 352, 354 and 356.
-
-Leads, not yet tried:
-
-- A bare transfer after a commit that only read keys is `committed`, and in the other order it is `duplicate`.
-- Eight sweeps at once of one pool whose holds kept expiring took up to 3.4 s. More may pass the deadline. Stale reads beside such a sweep were not tried.
-
-## The fixers' leads
-
-All are from reading, and none has a test.
-
-- A cluster that 05fafd51 has already recovered under bug 254 keeps its long gap. A revival by 0.1.0 leaves no gap, even if it lost commits.
-- Another writer can still make an import use up the id of a forced transfer (329).
-- Some of the new tests of these bugs were never run without their fixes: 54, 251, 252, 269, 273, 278, 294, 340, 342, 350 and 387. The fault cases are what failed on the old code.
-
-## Earlier testers' leads
-
-These were suspected on 05fafd51, and not reproduced. None has been tried since, unless it says so. Those that became bugs are left out.
-
-**Access and tenants**
-
-- One `SetCreditLimit` of 27,864 requests was `unavailable` with no fault.
-- Not reached: malformed tasks for `Backups/Work`, a revocation during a batch or a backup, and `token_grace`.
-
-**Backups**
-
-- After an outage longer than `--retention`, a follower's layer fails with an error that does not count as passing. Two in a row may end it.
-- For some seconds after a restore during which nodes restarted, `range verify` exits with 3 and calls a node slow.
-- Not reached: importing a later export in which a hold was shortened.
-
-**Libraries and SQL**
-
-- A library stays with a node whose ordered items are all `unavailable`. The fix of bug 265 changed those retries.
-- Go's audit with an empty `Prefix` sums the whole ledger, where HTTP sums the named accounts. Seen once.
-- One run had a committed capture that the checker had not counted. Two more runs suggest that it was rightly `outcome_unknown`.
-- `force = 'true'` fails with `42000`, and some `SELECT DISTINCT ... IS NOT TRUE` over a `RIGHT JOIN` with `XX000`.
-
-**The ledger and transactions**
-
-- Six of eleven failing seeds of the simulator were not named, and so were not run again.
-- Long ordered batches over poor accounts ended half of their writes in doubt or late, under faults on four cores. That was not told apart from overload.
-- Ordered batches that pass money through empty accounts committed 4,200 transfers in 4 s, and atomic ones 15,040. A sequence's escrow counts none of its credits.
-- On 30 nodes sharing four cores, `range verify` once found one replica `unavailable` after the faults had ended.
-- Not reached: the unbounded retry of `Vote::Barred`, `overflow` at a day's tally, a payer whose records and row lie in different ranges, and a routing session's writes across a restore.
-
-**Settings and limits**
-
-- A `Commit` whose `snapshot` is far in the future is `clock_uncertain`, which invites retries. Two testers saw it.
-- A `Get` of 256 of the largest keys and values answers with over 16 MiB.
-- SIGHUP ends `tallydb dev`, and leaves its boot tokens. The `lab` commands call its `lab.json` damaged. On a stalling disk it twice took over 15 s to start.
-- A node starts with `request_timeout = "0s"`, with `lease_zones` that name no zone, and with addresses that have no port.
-- By reading: two equal orders are matched without their ids. Lowering `epsilon_limit` may shorten a restarted node's promises. One time server under two names has two votes.
-- By reading: if all nodes keep the default `zone`, a lost majority fires neither `TwoZonesImpaired` nor `RangeWithoutLeader`.
-
-**Membership and recovery**
-
-- By reading: while one node is away, each rolling restart of the others allows nearly 2 GiB more of log, and as much in the mirror. With no restart the peak may be near 8 GiB.
-- A stream of the feed lagged by 10 s, probably on a decommissioned node that still ran.
-- With syncs of 0.4 s, three clusters were not ready after a minute. That is probably K47.
-- With an archive, one repair of a damaged log and engine took a minute, where others took ten seconds.
-- A copy of a running node's files could not be opened, and kept the cluster waiting after a blackout. That is K43.
-- Not reached: a second recovery that stays shut.
-
-**Load**
-
-- An empty node got three small replicas a second, on short cores. That made `lab chaos` fail with seed 7101.
-- Open files rose from 120 to over 700 in 20 minutes, and 176 files were left in the archive's `staging/`.
-- With all nodes paused, `backup` once said that the port does not speak gRPC in the clear. The cluster had no TLS.
-- 5,000 new clients got ten redirects each, over some 65 ranges. Nothing failed.
-- `Cells.arrange` in tests/faults does not pin a range that is in place already, so a case can kill the wrong nodes.
-
-**From reading the code**
-
-- Under systemd, the SQL process's death for lack of memory would stop the node. The unit now has `OOMPolicy=continue`, which was not tried under a running systemd.
-- Any XML passed for a listing of S3. That was fixed with bug 250.
-- A retry to S3 keeps its first signature, though temporary credentials may expire. A prefix with `~` or a letter beyond ASCII is percent-encoded.
-- With no birth times, the copy guard is only an inode number, and nothing warns.
-- The head of a connection's later request gets 120 s, and not 30 s.
-- Not reached: a running systemd, cgroup limits, a real suspend and a real S3.
-
-**Everyday use,** each seen once
-
-- `import` refuses a leg with a `name` unclearly, takes a final capture above its hold, and lets `up_to` draw on credit. Its checks have been rewritten since.
-- An adjustment of a euro hold whose legs have no currency says nothing of currencies.
-- An `effective_at` of 2262-12-31 is refused with "must be from 1971 to 2262".
-- `/openapi.json` allows only strings for accounts and amounts, so the README's own requests do not fit it.
