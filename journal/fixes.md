@@ -358,3 +358,144 @@ Each bug's entry has its own cost. These matter most:
 - The first use of a copied store waits until it is on the disk (340).
 - The decline of a transfer with a reference or an original can take one more round trip (282).
 - A sweep that keeps meeting expiries is stamped up to a second ahead, and the next commits on its accounts wait for that (302).
+
+## What each release mended
+
+These lists were in the changelog.
+
+### 2fc6029d
+
+- A restore no longer falls back to an older backup if it cannot read the newest one's folder, or if S3's listing is cut short (bug 250).
+- A copied store is synced before it is used, so a power cut soon after a move loses nothing. Empty `FORMAT` files count as damage (bug 340).
+- No region is given a majority by a repair, so none acknowledges commits alone (bug 252).
+- `recover` finds boot tokens under the shipped unit, and `recover plan` names the stores that have none (bug 251).
+- A node deletes its earlier boot tokens, so that `recover` trusts no disk that was rolled back across a change of `runtime_dir` or `data_dir` (bug 351).
+- Copies from one clean stop open, though users' keys were being read (bug 253).
+- An empty cluster's backup no longer hides the books from `restore` (bug 372).
+- A part that is written after its backup has failed is taken out again (bug 396).
+- In Go, a leg with an empty name no longer pays account 0. In no library does an empty list of legs capture the whole hold (bugs 360 and 361).
+- A `--trust-disk` under 0.1.0 no longer sets a later recovery's cut, or has reads refused. Reads around it answer as 0.1.0 did (bugs 254 and 326).
+- A recovery from disks of 0.1.0 checks all history for torn transactions, and inspecting those disks changes nothing (bugs 255 and 298).
+- The upgrade's scan runs again if a recovery may have lost its writes, also on a cluster that was recovered earlier (bug 256).
+- `recover plan` refuses to mix a disk that has an abandoned plan with disks that hold more than that plan saw (bug 438).
+- What to send again after a recovery goes by the answer's timestamp, and not by the time of sending (bug 257).
+- `import` keeps what a line says, or refuses the file before it writes (bugs 258, 259, 261 and 330).
+- Importing a later export brings a hold's new expiry (bug 260).
+- `import` no longer pays a hold's rest for a capture with no legs, or takes an opening with a credit limit for one without (bug 350).
+- `import` compares long numbers in metadata exactly, lets no sweep draw on credit, and keeps the holds of frozen and closed accounts (bugs 369, 370 and 375).
+- After an import, the retry of a hold or an adjustment gives its first `expires_at` (bug 376).
+- The import of a later export waits for earlier holds to expire as they did in the old books. If one that it needs has run out, it refuses the file before it writes (bugs 378 and 410).
+- Tenants' names and references stay taken after a restore or a move, also in a cluster without tokens (bug 364).
+- A tenant can no longer pay under a reference, or open a name, that an unconfined token has just taken (bug 262).
+- A `Commit` of a tenant's keys takes effect once, also if one copy has a confined token and another an unconfined one (bug 424).
+- A tenant's feed and SQL have the captures of its holds that take nothing from it (bug 419).
+- A tenant gets `not_found` for an outsider's decline, and `forbidden` for a reversal with a leg outside. It can void its hold that reverses an outsider's payment, and SQL gives it a capture's own `amount` (bug 434).
+- A tenant sees every payment and hold that debits its accounts, without outsiders' legs (bug 263).
+- A void or a capture that races an extension is no longer declined for good as `hold_expired` (bug 241).
+- A decline that 0.1.0 stored takes its id under every account that it debits (bug 388).
+- A stored decline keeps its reason, and a capture of the rest gets one answer (bugs 264 and 284).
+- No library calls an ordered batch's item `invalid` while a lost try may still commit it (bug 265).
+- A late copy of an ordered batch cannot commit an item after those that follow it (bug 266).
+- `import` calls no line declined while a lost copy may yet commit it, and exits with 5 instead (bug 341).
+- In SQL, `transfers.amount` is the sum of the payer's debits, `tagged_transfers.tags` keeps its order, and `holds.expires` is null for a decline (bugs 267, 269 and 294).
+- A declined closing with `sweep_to` shows legs of zero. The closing of a closed account is no transfer, so its look-up is a 404 (bug 268).
+- A tenant's audit by business date counts the dates of 0.1.0 (bug 270).
+- A statement by business date is `invalid` if any of its balances does not fit in 64 bits (bug 427).
+- A query parameter that is empty, or not UTF-8, is never taken for another (bugs 271 and 293).
+- Python no longer sends an amount of `None` as zero (bug 272).
+- A retry keeps its first outcome after an import of what `feed --for-import` exported (bug 273).
+- A decline gives the first reason that is true at its timestamp: for sweeps, taken references, atomic batches with dates, and ended holds on frozen accounts (bugs 274, 282, 283, 285 and 371).
+- No slice is published twice if the archive is mounted late (bug 343).
+- The retry of a named capture above its hold cannot take the money (bug 275).
+- The retry of a capture or an opening gets its first outcome, whatever its metadata (bug 276).
+- Neither a stream from before a restore, nor a node that has just started, serves a request that names another history (bugs 277 and 278).
+- A Rust client that names a history neither reads nor writes the books of another (bug 342).
+- After a restore, the feed refuses a full page's cursor from beyond the restored moment (bug 279).
+- After a second restore, `history_changed` no longer names a cursor that skips changes (bug 379).
+- A look-up by name in a restore's gap is `history_changed` (bug 280).
+- A recovery keeps the gap of a restore that 0.1.0 made (bug 281).
+- An atomic batch of one transfer keeps the rules of larger ones (bug 286).
+- A capture of nothing passes a freeze only by force (bug 287).
+- A `Commit` with only a transfer is `duplicate` if that transfer committed with writes (bug 347).
+- Go and Java no longer drop a credit limit of zero (bug 288).
+- `import` keeps metadata that is prose (bug 289).
+- `account list` says when it is cut, and its `--json` has `next`. Five misleading messages are mended (bugs 242, 290, 395 and 411).
+- A tenant's audit has no verdict, and exits with 0 (bug 291).
+- A hand-made transaction cannot store what no request can give (bug 295). A padded hold that is stored already is looked up within a node's memory (bug 412).
+- After a blackout the cluster comes back though nodes missed a recommission, the directory's leader is damaged, or a store cannot be opened (bugs 296, 297 and 382).
+- One damaged small file in a data directory no longer keeps its node down (bug 391).
+- The scan after an upgrade from 0.1.0 keeps its progress, and so ends (bug 300).
+- Replicas that have each lost another table file repair each other (bug 106).
+- A snapshot gets across a slow link, also on its way round a broken one (bugs 383 and 392).
+- A node that restarts often still purges its log (bug 305).
+- The archive, writes with metadata, indexes of holds, sums of large values, credits behind a doubt and a node's start all keep within `memory_mib` (bugs 306, 307, 385, 386, 404 and 407).
+- Feeds and SQL on sound ranges do not wait for the ledger's first range (bug 389).
+- Each step of the runbook's "A lost majority" can be repeated (bug 299).
+- Endings of expired holds on a large pool get their answers (bug 301).
+- A sweep commits while its payer's holds keep expiring (bug 302).
+- Sweeps in opposite directions no longer abort each other, and a queued write keeps its place when a lease moves (bugs 398 and 401).
+- A revoked token stops at once on the node that was asked, also if the call's deadline was near (bug 425).
+- No sweep or payment starves among accounts that are always being swept, as in a chain or a ring (bug 415).
+- `range verify --transactions` and a recovery's check read the archive's periods side by side (bug 390).
+- So does `range verify` itself, and it hashes ranges that merge meanwhile only once (bug 428).
+- Paging through an account's holds no longer reads all of them for each page (bug 403).
+- Placement does not keep stopping a range that is too large to merge (bug 399).
+- `recover verify` no longer waits for each range of users' keys in turn (bug 390).
+- Statements with details come, within a node's memory, after a transfer with many legs on the account (bug 303).
+- A long ordered batch gets its receipts through every library (bug 304).
+- A listing by tag gets through a recovery's gap on its own cursors (bug 344).
+- A write that is in doubt keeps trying through overloads until its deadline (bug 240).
+- Backups, restores and the archive retry a reply of S3 that breaks off, and `RequestTimeout` (bug 308).
+- `backup --follow` outlasts a lost mount, and an interrupted restore goes on though a newer layer has come (bugs 309 and 310).
+- `recover verify` names a damaged replica, and exits with 1 (bug 311).
+- A Rust client reads a key of any allowed length at a timestamp (bug 345).
+- A request that does not decode fails alone on its stream (bug 348).
+- The largest atomic batch fits through the routing port, and `Keys` takes requests of 16 MiB (bug 312).
+- A tenant's transaction that scans beyond its prefix can commit (bug 346).
+- In Java, a tenant can follow its own feed (bug 380).
+- A rollback with no reboot is noticed after a start as root, and however often the disk was emptied since the image (bugs 436 and 437).
+- A consumer of the feed that hangs up early keeps all the scans that its poll began, and so catches up sooner (bug 71).
+- A library follows an idle feed with a timeout of a second or less (bug 423).
+- The libraries leave a cut-off node that still answers their reads of the past, and so does a tenant's audit (bug 421).
+- The libraries send batches of up to 16 MiB, as HTTP does (bug 422).
+- In Go, an audit and the feed no longer send the gRPC headers of the caller's context (bug 430).
+- The libraries learn their history from an audit or a page of the feed too (bug 420).
+- Neither a tenant nor a `monitor` is shown others' keys in the bounds of ranges (bug 387).
+- A revoked token's streams of health and reflection end (bug 316).
+- A commit whose transfer has two debits is charged to the quota for users' keys (bug 365).
+- A node looks for symbolic links again just before it writes a backup's part (bug 374).
+- Commands escape the control characters of stored text, and so does `feed` on a terminal (bugs 313 and 405).
+- The tenant of account 0 no longer sees who closed a period (bug 315).
+- `status` fails on a recovered cluster until it is verified (bug 318).
+- `status`, `/readyz`, the console and the metrics agree on missing replicas, crowded zones, wrong clocks and nodes that are cut off (bugs 317 and 319 to 322).
+- `RequestsFailing` counts the items of batches and the calls of clients that hung up. `TwoZonesImpaired` remembers a zone for as long as it is down (bugs 323 and 324).
+- The console shows the entries behind many holds, and an account's state. It forgets a refused token's answers, and takes every moment that the API does (bugs 292, 314 and 337).
+- A large batch is answered by its gRPC deadline, and an HTTP/1 head of over 64 KiB is refused (bugs 332 and 349).
+- A Python program no longer hangs now and then as it exits (bug 359).
+- The documents agree with each other, and their examples run (bugs 336 and 338).
+- A disk that missed a `recover verify` no longer takes the next recovery back to the earlier one (bug 325).
+- A restored cluster's backup has users' keys from the restored moment on (bug 327).
+- `import` takes a cluster's own disputes and captures. A declined transfer with a fee, or a forced one, leaves its id free (bugs 328 and 329).
+- A stream's message of answers stays under 4 MiB (bug 331).
+- Python and TypeScript give a statement through 9999-12-31 (bug 333).
+- A damaged feed, a missing file or lab, and a missing token have their documented exit codes (bug 335).
+- The SQL port answers as PostgreSQL does when a prepared statement or a portal takes a name in use, to copy data out of turn, to a function call and to `_pq_.` options. A simple query ends the unnamed statement.
+
+### 05fafd51
+
+- Three seconds of errors from S3 ended a backup. Object Lock, a store without deletions, and uploads of over 30 s stopped backups or the archive (bug 224).
+- Nodes that could not decode or open their stores set them aside, even all five at once (bug 199). Now bytes of another format stop a node, and a damaged store is given up only while every range is served without it.
+- A cluster with torn transactions could serve, and be restored so that no check found them (bug 157).
+- A second `init`, a lone founder's old volume, or a disk from a rehearsal or from before a recovery could serve other books under the cluster's name, or stop its nodes (bugs 1, 7, 17, 139, 144).
+- Two volumes that were rolled back could lose a commit (bug 8), and one could make two commits share a timestamp (bug 27).
+- Four nodes refused if one was rolled back and another's process had restarted (bug 129).
+- A chronyd that had lost its sources, or never had any, gave too small an ε, and a node tried only the first address of a time server (bug 208).
+- After a crash, a node that had just installed two snapshots could take its own sound engine for an older copy (bug 194).
+- Under overload, placement split ranges whose nodes had no time left, so that throughput collapsed and stayed down (bug 195). On slow disks it left floods in doubt (bug 94).
+- One account could pay only about 100,000 times a second, and fewer with ids that are ordered by time.
+- SIGHUP ended a node or a time server, and systemd did not restart the node (bug 210).
+- Statements of archived history failed under load, and a busy archive was called unreachable (bug 186).
+- The budgets for connections, bodies and answers could together outgrow a node's memory (bug 54).
+- A transfer that met contention until its deadline was `unavailable`, and is now `overloaded` (bug 223).
+- A consumer of the change feed kept every range busy, and one that abandoned its polls might never get a page (bug 71). Nodes now push the feed.
+- A new random id became a hundred times dearer once a node's filters had outgrown their memory.

@@ -51,7 +51,7 @@ answered for all five. It now checks the host's name too.
 
 Runs taken one after another on a busy machine were useless: 242, 265 and 302 µs a transfer in the clear, and
 305, 293 and 179 with TLS, the last while overloaded. Running the two labs at the same time gave 0 to 4.5% more,
-1.8% on average, and a profile gave 2.4%. [docs/operators/security.md](../docs/operators/security.md#what-it-costs) has the runs.
+1.8% on average, and a profile gave 2.4%. [docs/operators/security.md](#the-cost-side-by-side) has the runs.
 Calls and frames were batched already, so there are few records to seal.
 
 ## Formats
@@ -72,3 +72,18 @@ Calls and frames were batched already, so there are few records to seal.
 - That three empty disks would be filled from the other two once all five nodes were up. They are not, by design, until
   one of them restarts. The runbook says so.
 - That a library's `rustls` feature was harmless. `ureq`'s brought in a second provider of cryptography.
+
+## The cost, side by side
+
+About 2% of the nodes' processor time. A secure and a plain lab ran the standard mix side by side,
+so that both met the same noise: five nodes each, 15,000 transfers and 70,000 reads a second, for
+20 s, on a 32-core machine with a load average of 60 to 120. Commit b47c3f8.
+
+| µs of the nodes' time for each transfer, its reads included | Run 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Plain | 181.5 | 297.9 | 243.2 | 227.3 |
+| Secure | 180.7 | 311.4 | 248.0 | 227.3 |
+
+In a profile, TLS and hashing were 2.4% of the samples. ε was 4.06 or 4.07 ms either way. These are
+low rates with small batches, and say nothing of latency. To time it on a quiet machine, run
+`benchmarks/run.sh` with and without `SECURE=1`.

@@ -96,7 +96,7 @@ a move, as a write-ahead intent, and the roll call would cover only the spans wh
 which are not so today. A range must refuse any move that has no intent behind it. A request to move must name the generation that it is
 for, or a delayed one could outlive its intent. And intents must follow splits and merges that the directory has not heard of. The gain
 is small: `/readyz` of an emptied node, during an outage of a range that the node is not in. An operator can have that today by giving the
-replacement a new id, and ids [can be used again](../docs/operators/runbook.md#replace-a-node).
+replacement a new id, and ids [can be used again](../docs/operators/replace-a-node.md).
 
 ## Stale snapshots, the third time
 

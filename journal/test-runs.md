@@ -1,6 +1,6 @@
 # Runs of the checks, commit by commit
 
-**Decision.** The log of test runs is kept here, failures included. [The promises](../docs/promises.md#evidence) show only the newest.
+**Decision.** The log of test runs is kept here, failures included. [The promises](../docs/contributors/proofs.md#evidence) show only the newest.
 
 **Status.** A record. Each result is of the commit that it names, and says nothing of later ones.
 
@@ -262,3 +262,15 @@ Before those:
 - `abandoned_polls.py` (71) was broken, and is on 05fafd51 too. The cause is not known.
 - The check of records objected to `period_closed` for captures of two holds. In both, another capture with no id, of the same money and dated on a closed day, had just been declined, and the second got that stored outcome.
   One gave an amount and the other none, so the checker took them for different requests. The checker was wrong: a retry with another date is promised the first outcome, and 05fafd51 answers alike.
+
+## The evidence that 2fc6029d cited
+
+| Check | Command | Commit | Result |
+|---|---|---|---|
+| Scenarios, planted bugs, a slice of seeds, models, fuzzing, real processes | `make test` | 54d457ca | Passed |
+| The simulator | `scripts/cargo run --release -p tally-sim -- --seeds A..B`, with every mix of its flags | 54d457ca | All 6,100 seeds passed |
+| Staged faults, real power cuts among them | `make faults` | 54d457ca | 320 cases passed, and 14 of open bugs failed as expected. [Three more](test-runs.md#release-2fc6029d) did not do what they should, with no loss or wrong answer |
+| Random faults on real processes | `tallydb lab chaos --dir D --seconds 90 --rate 150000 --accounts 1000000 --workload standard` | f532258 | Passed, with 11 faults and 76 million events checked |
+| The black-box suite, with the linearizability checker Porcupine | `make conformance` | 54d457ca | 158 of 160 scenarios passed, with seed 20270110, 489 faults and 35.0 million requests. [The other two](test-runs.md#release-2fc6029d) could not be carried out |
+| [Real power loss](../docs/measurements/power-loss.md) | See that page | 5ed27a7 | Both runs kept every commit, 4.2 million in all, through eight cuts on all five nodes |
+| The larger models | `scripts/cargo test --release -p tally-model-check -- --ignored` | ed1e234 | Passed |

@@ -16,7 +16,7 @@ Requests were counted, and the bytes of their answers were not. The only timeout
 `crates/io/server/src/unsent.rs` charges each answer to its connection wherever it waits, until the transport drops the bytes.
 A connection has a share of one budget, beyond which it is refused and the answers to its reads are shed. Slow readers are
 evicted when the budget runs short, and so is a connection on which any answer stands still. Strangers have a small budget of their own.
-[security.md](../../docs/operators/security.md#limits) has the numbers. And a process reads only 16 long lists of a hold's captures at once, since
+[security.md](../../docs/reference/limits.md) has the numbers. And a process reads only 16 long lists of a hold's captures at once, since
 a look-up cannot be weighed before it starts.
 
 ## Test

@@ -52,14 +52,14 @@ make_token() { use_root_token; TALLYDB_TOKEN=$("$tallydb" token create alice --r
 # Follows the page up to the gate, for these kept and lost nodes, in a new directory.
 go_on_without() {
     mkdir "$work/$1"; cd "$work/$1" || return
-    follow "## A lost majority" 1
+    follow "# A lost majority" 1
     # shellcheck disable=SC2034 # The page's commands use them.
     kept=$2 lost=$3
-    follow "## A lost majority" 2 3 4
+    follow "# A lost majority" 2 3 4
     "$tallydb" recover plan --json --lost "${lost// /,}" --out plan.json node*.json | jq -e '.without_boot_token == []' >/dev/null
-    follow "## A lost majority" 5 6
+    follow "# A lost majority" 5 6
     use_root_token
-    follow "## A lost majority" 7
+    follow "# A lost majority" 7
 }
 
 lose_majority() {
@@ -114,9 +114,9 @@ tear_a_transfer() {
     refused "$tallydb" balance 1
     # What the same step would have left here after the first recovery.
     mv plan.json this-plan.json; cp ../first/plan.json .
-    follow "### If it stays shut" 1
+    follow "## If it stays shut" 1
     rm -r backup-*/*; mv this-plan.json plan.json
-    follow "### If it stays shut" 1
+    follow "## If it stays shut" 1
     jq -se 'map(.id) == ["whole", "torn"]' after-the-cut.jsonl >/dev/null
 
     say "  a new cluster, from the backup"
@@ -125,7 +125,7 @@ tear_a_transfer() {
     sed -i 's/^cluster = /# &/' db?/tallydb.toml
     found
     cd second || return
-    follow "### If it stays shut" 2
+    follow "## If it stays shut" 2
     cd "$work" || return
     [[ $(books) == "$before_the_tear" ]]
     "$tallydb" transfer show 2001 whole >/dev/null

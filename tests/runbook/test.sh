@@ -8,7 +8,7 @@ tallydb=$(realpath "${TALLYDB:-target/release/tallydb}")
 cd "$(dirname "$0")/../.."
 . scripts/toolchain.sh
 PATH=$PATH:/usr/sbin:$tools # Where scripts/setup.sh leaves chronyd.
-deploy=$PWD/deploy runbook=$PWD/docs/operators/runbook.md
+deploy=$PWD/deploy runbook=$PWD/docs/operators/lost-majority.md
 . tests/runbook/lost-majority.sh
 work=$(mktemp -d) memory=$(mktemp -d -p /dev/shm)
 cd "$work"

@@ -33,7 +33,7 @@ pub struct Feed {
     once: bool,
     /// Read a recovered cluster that is shut. What follows its cut may be torn or have gaps
     // Gains the transfers that a backup as of the cut lacks; there is nothing to measure. Off because
-    // a consumer would take them for commits. Turn it on where docs/operators/runbook.md says to. See
+    // a consumer would take them for commits. Turn it on where docs/operators/lost-majority.md says to. See
     // journal/recovery.md.
     #[arg(long)]
     salvage: bool,

@@ -122,7 +122,7 @@ enum Command {
     Restore(Remote<backup::Restore>),
     /// Make a new cluster of the disks that are left after most of a range's were lost
     ///
-    /// See "A lost majority" in docs/operators/runbook.md. The same steps grow a cluster of one node, and
+    /// See docs/operators/lost-majority.md. The same steps grow a cluster of one node, and
     /// make a cluster of copies of the disks.
     #[command(subcommand)]
     Recover(recover::Command),

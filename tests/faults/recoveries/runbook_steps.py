@@ -30,8 +30,8 @@ config=/etc/tallydb/tallydb.toml
 
 
 def text() -> str:
-    with open("docs/operators/runbook.md") as file:
-        return file.read().split("\n## A lost majority\n")[1].split("\n### ")[0]
+    with open("docs/operators/lost-majority.md") as file:
+        return file.read().split("\n## ")[0]
 
 
 def start(rig: Rig, node: Node) -> None:

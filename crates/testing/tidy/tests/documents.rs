@@ -87,3 +87,15 @@ fn the_feeds_guide_names_every_field_of_a_change() {
         names.partition(|it| guide.contains(&format!("`{it}`")));
     assert!(missing.is_empty() && named.contains(&"legs"), "{missing:?}");
 }
+
+#[test]
+fn the_reference_names_every_setting() {
+    let reference = include_str!("../../../../docs/reference/settings.md");
+    let config = include_str!("../../../io/server/src/config.rs");
+    let flags =
+        config.lines().filter(|line| line.contains("#[arg(long") && !line.contains("hide ="));
+    let names = flags.filter_map(|line| line.split_once("\"TALLYDB_")?.1.split('"').next());
+    let (named, missing): (Vec<_>, Vec<_>) =
+        names.map(str::to_lowercase).partition(|it| reference.contains(&format!("`{it}`")));
+    assert!(missing.is_empty() && named.contains(&"seeds".into()), "{missing:?}");
+}
