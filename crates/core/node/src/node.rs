@@ -8,6 +8,7 @@ mod calls;
 mod damage;
 mod directory;
 mod directory_leader;
+mod effects;
 mod engine;
 mod feed;
 mod heartbeat;
@@ -34,7 +35,8 @@ use tally_types::{Now, RangeId, Uptime, testhooks::reached};
 
 use self::{
     admission::Admission,
-    calls::{Calls, RequestPurpose},
+    calls::Calls,
+    effects::{Effects, RequestPurpose},
     feed::Feeds,
     heartbeat::HeartbeatCodec,
     relay::Relay,
@@ -99,6 +101,7 @@ pub struct Node {
     admission: Admission,
     relay: Relay,
     calls: Calls,
+    effects: Effects,
     feeds: Feeds,
 
     // Messages going out.
@@ -179,6 +182,7 @@ impl Node {
             reassembly: Reassembly::default(),
             admission: Admission::new(&config.limits),
             calls: Calls::new(),
+            effects: Effects::default(),
             feeds: Feeds::default(),
             log: LogQueue::default(),
             engine: EngineQueue::new(&config.limits),

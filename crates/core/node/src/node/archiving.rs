@@ -2,7 +2,7 @@
 
 use tally_txn::Reveals;
 
-use super::{Node, calls::RequestPurpose};
+use super::{Node, effects::RequestPurpose};
 use crate::{
     archiver::{ArchiveEffect, ArchiverAtWork},
     store::queries::Job,

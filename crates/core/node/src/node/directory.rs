@@ -13,7 +13,7 @@ use tally_types::{
     Response, Route, testhooks::reached,
 };
 
-use super::{Node, calls::RequestPurpose};
+use super::{Node, effects::RequestPurpose};
 use crate::{
     Config,
     rejoin::directory_membership::DirectoryMembership,

@@ -10,7 +10,7 @@ use tally_types::{
     Request, Response,
 };
 
-use super::{Node, calls::RequestPurpose};
+use super::{Node, effects::RequestPurpose};
 
 const DIRECTORY_LEADER_TIMEOUT: Duration = Duration::from_secs(10);
 

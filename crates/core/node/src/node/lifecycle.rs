@@ -6,7 +6,7 @@ use tally_range::{Event, Replica};
 use tally_storage::Write;
 use tally_types::{Descriptor, Failure, RangeId, Response, Span, testhooks::reached};
 
-use super::{Node, calls::RequestPurpose};
+use super::{Node, effects::RequestPurpose};
 use crate::{
     Halt,
     replicas::snapshot::{MergeId, MergePurpose, MergeRequest},

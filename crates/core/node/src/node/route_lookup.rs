@@ -16,7 +16,7 @@ use tally_types::{
     Timestamp, Uptime,
 };
 
-use super::{Node, calls::RequestPurpose};
+use super::{Node, effects::RequestPurpose};
 
 /// Routes in the answer to a probe.
 const ROUTES_PER_PAGE: usize = 64;
