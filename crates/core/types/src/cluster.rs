@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Activity, ClusterFormat, Descriptor, FormatStatus, LaneRequest, LaneResponse, LogPoint,
-    OrderId, Position, RangeId, RangeStatus, Regions, Route, Span, Timestamp, TimestampLane,
+    OrderId, Position, RangeId, RangeStatus, Regions, Room, Route, Span, Timestamp, TimestampLane,
 };
 
 /// Names a node, from 1 to [`NodeId::LIMIT`] - 1. A node keeps its id when its disk is replaced.
@@ -86,6 +86,8 @@ pub struct Health {
     pub hazard: Option<String>,
     /// Whether its disk hangs, so that its replicas are of no use.
     pub disk_hangs: bool,
+    /// The room on its disk. `None` until it has been measured, which counts as plenty.
+    pub room: Option<Room>,
     /// Its engine has left a read or a write unfinished for seconds.
     pub engine_stuck: bool,
     /// Its clock is too uncertain to serve with, or is in quarantine.
