@@ -9,7 +9,7 @@
 //!
 //! | A node is | If |
 //! |---|---|
-//! | Slow | Most of its peers see it stall far more than they see each other, or its links alone have got slower |
+//! | Slow | Most of its peers see it [keep stalling](stalls) far more than other nodes do, or its links alone have got slower |
 //! | Far | It takes far longer than the best of its peers to reach a quorum |
 //! | On probation | It was slow not long ago |
 //! | A standby | It is outside [`Policy::lease_zones`], or else outside the [home region](regions) |
@@ -19,6 +19,7 @@
 
 mod matrix;
 mod regions;
+mod stalls;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -27,12 +28,11 @@ use tally_types::{NodeId, Suitability, Uptime, testhooks::reached};
 use self::{
     matrix::{Matrix, Observed},
     regions::HomeRegion,
+    stalls::Stalls,
 };
 use crate::{Policy, node_table::NodeTable};
 
-/// A node is slow if its stalls are this many times its peers', and this much more.
-const STALLS: Margin = Margin { factor: 4.0, slack: Duration::from_millis(80) };
-/// Or if it is far because its links have gained this much delay, while those between its peers have gained under a third of it.
+/// A node is slow if it is far because its links have gained this much delay, while those between its peers have gained under a third of it.
 const ADDED_DELAY: Duration = Duration::from_millis(15);
 /// A node is far if its time to a quorum exceeds the best of its peers' by this.
 const QUORUM_TIME: Margin = Margin { factor: 2.0, slack: Duration::from_millis(10) };
@@ -103,6 +103,7 @@ impl Record {
 #[derive(Debug, Default)]
 pub struct Verdicts {
     records: BTreeMap<NodeId, Record>,
+    stalls: Stalls,
     home: HomeRegion,
 }
 
@@ -115,6 +116,7 @@ impl Verdicts {
     /// Judges every node by the latest reports. Returns whether any verdict has changed.
     pub fn review(&mut self, policy: &Policy, nodes: &NodeTable, now: Uptime) -> bool {
         let matrix = Matrix::new(nodes, now);
+        self.stalls.review(&matrix, now);
         let mut verdicts = BTreeMap::new();
         for (id, node) in matrix.iter() {
             let record = self.records.entry(id).or_insert_with(|| Record::inherit(node.told, now));
@@ -127,7 +129,12 @@ impl Verdicts {
             if has_lasted(&mut record.differs_since, seems_far != record.is_far, delay, now) {
                 (record.is_far, record.differs_since) = (seems_far, None);
             }
-            if is_slow(node, &matrix, seems_far, record.verdict == Suitability::Slow) {
+            let was_slow = record.verdict == Suitability::Slow;
+            let stalls = matrix.usual_beside(node, |peer| peer.stalls).is_some_and(|usual| {
+                self.stalls.make_slow(id, (node.stalls, usual), was_slow, now)
+            });
+            let is_slow = stalls || (seems_far && has_slow_links(node, &matrix, was_slow));
+            if is_slow && (was_slow || !is_slow_by_its_load(node, &matrix)) {
                 reached("node slow");
                 record.note_slowness(now);
                 verdicts.insert(id, Suitability::Slow);
@@ -169,21 +176,15 @@ impl Verdicts {
     }
 }
 
-fn is_slow(node: &Observed, matrix: &Matrix, is_far: bool, was_slow: bool) -> bool {
-    // Its load would make any other node as slow. Balancing takes away what can be taken.
-    let has_most_load = matrix.peers_of(node).all(|(_, peer)| peer.load * 1.25 < node.load);
-    if node.is_overloaded && has_most_load && !was_slow {
-        return false;
-    }
-    let usual_stalls = matrix.usual_beside(node, |peer| peer.stalls);
-    let stalls = usual_stalls.is_some_and(|usual| STALLS.separates(node.stalls, usual, was_slow));
+/// Whether the node's load would make any other node as slow. Balancing takes away what can be taken.
+fn is_slow_by_its_load(node: &Observed, matrix: &Matrix) -> bool {
+    node.is_overloaded && matrix.peers_of(node).all(|(_, peer)| peer.load * 1.25 < node.load)
+}
 
+fn has_slow_links(node: &Observed, matrix: &Matrix, was_slow: bool) -> bool {
     let usual_delay = matrix.usual_beside(node, |peer| peer.added_delay);
     let least_delay = if was_slow { ADDED_DELAY / 2 } else { ADDED_DELAY };
-    let has_slow_links = is_far
-        && node.added_delay > least_delay
-        && usual_delay.is_some_and(|usual| usual < ADDED_DELAY / 3);
-    stalls || has_slow_links
+    node.added_delay > least_delay && usual_delay.is_some_and(|usual| usual < ADDED_DELAY / 3)
 }
 
 /// `None` while the node's distance cannot be told.

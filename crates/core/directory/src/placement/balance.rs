@@ -16,8 +16,9 @@ const CELLS_PART: f64 = 0.6;
 const DISTANT: f64 = 3.0;
 /// An imbalance of load weighs this much more than the same imbalance of bytes.
 const LOAD_WEIGHT: f64 = 4.0;
-/// Bytes that are further from even than this fraction cost extra.
-const BYTES_BEND: f64 = 0.1;
+/// Bytes that are further from even than this fraction cost extra. It is a little over the tolerance, so that
+/// a cell with larger nodes can take more load.
+const BYTES_BEND: f64 = 0.11;
 /// The weight of that extra cost.
 const BENT_WEIGHT: f64 = 50.0;
 /// A move must gain this part of the tolerance, so that noise cannot make the way back look good.

@@ -101,7 +101,7 @@ impl<'a> Matrix<'a> {
 }
 
 /// The highest value that more than half of the observers see, or exceed.
-fn seen_by_most(values: impl Iterator<Item = Duration>) -> Duration {
+pub fn seen_by_most(values: impl Iterator<Item = Duration>) -> Duration {
     let values = sorted(values);
     values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or_default()
 }

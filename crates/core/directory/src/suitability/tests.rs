@@ -99,3 +99,30 @@ fn only_a_minority_is_ever_slow_and_overloaded_peers_end_a_probation() {
     cell.overloaded[4] = true;
     assert_eq!(cell.after(1), [Preferred; 5]);
 }
+
+#[test]
+fn a_node_that_stalls_a_little_is_slow_only_if_that_goes_on() {
+    for (stalls, verdict) in [([200, 175, 150], Preferred), ([100, 150, 190], Slow)] {
+        let mut cell = Cell::default();
+        let verdicts = stalls.map(|stalls| {
+            cell.stalls[0] = stalls;
+            cell.after(1)[0]
+        });
+        assert_eq!(verdicts, [Preferred, Preferred, verdict]);
+    }
+}
+
+#[test]
+fn a_node_is_not_slow_for_stalls_that_all_have_in_turn() {
+    let mut cell = Cell { stalls: [300; 5], ..Cell::default() };
+    cell.after(5);
+    for turn in 0..20 {
+        cell.stalls = [0; 5];
+        cell.stalls[turn % 5] = 400;
+        assert_eq!(cell.after(4), [Preferred; 5], "in turn {turn}");
+        cell.stalls = [200; 5];
+        cell.after(2);
+    }
+    cell.stalls = [400, 0, 0, 0, 0];
+    assert_eq!(cell.after(30), [Slow, Preferred, Preferred, Preferred, Preferred]);
+}

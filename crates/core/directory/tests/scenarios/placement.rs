@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tally_directory::Policy;
+use tally_directory::{Policy, placement::Cause};
 use tally_types::{Descriptor, Duty, NodeId, Order, Reshape};
 
 use crate::toy::{Heat, KEYS, Range, Toy, at, fill, number, seconds};
@@ -145,6 +145,25 @@ fn the_noise_of_light_load_does_not_keep_leases_moving() {
         toy.run(seconds(200));
         assert_eq!(toy.asked.len(), before, "at {rate} a second for each node");
     }
+}
+
+#[test]
+fn measurements_that_jitter_move_next_to_nothing_but_a_real_change_is_followed() {
+    let mut toy = busy(40, 5);
+    toy.traffic.jitter = 0.15;
+    toy.run(seconds(60));
+    toy.causes.clear();
+    toy.run(seconds(300));
+    let ranges = toy.ranges.iter().count();
+    assert!(toy.causes.len() <= ranges / 20, "of {ranges} ranges: {:?}", toy.causes);
+
+    toy.causes.clear();
+    let led = toy.ranges.led_by(NodeId(7)).map(|range| &range.descriptor().span);
+    let doubled = led.map(|it| Heat(number(&it.start)..number(&it.end), toy.traffic.rate(it)));
+    toy.traffic.heats.extend(Vec::from_iter(doubled));
+    toy.run(seconds(30));
+    assert!(toy.causes.contains(&Cause::LeaseForLoad), "{:?}", toy.causes);
+    assert_even(loads(&toy), 40);
 }
 
 /// The benchmark's standard mix on a million accounts, which are scattered as `seed` says.
@@ -526,6 +545,20 @@ fn a_node_of_twice_the_size_gets_twice_the_load() {
     settle(&mut toy, "a node of twice the size");
     assert_even(loads(&toy), 15);
     assert_even(bytes(&toy), 15);
+}
+
+/// The aim of 15% is missed here. By how much depends on how the ranges of the node's cell happen to be cut.
+#[test]
+fn a_node_of_four_times_the_size_leaves_the_load_within_a_fifth_of_even() {
+    let deviations = (1..=15).map(|large| {
+        let mut toy = busy(15, 5);
+        toy.node(large).member.cores = 16;
+        settle(&mut toy, "a node of four times the size");
+        assert_even(bytes(&toy), 15);
+        deviation(loads(&toy).into_values())
+    });
+    let deviations = Vec::from_iter(deviations);
+    assert!(deviations.iter().all(|it| *it <= 0.2), "{deviations:.3?}");
 }
 
 #[test]

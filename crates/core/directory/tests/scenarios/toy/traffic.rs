@@ -32,6 +32,8 @@ pub struct Traffic {
     pub bytes_per_key: u64,
     /// Whether the hot keys are payers that coordinate their own transfers.
     pub has_hot_payers: bool,
+    /// By what fraction of the load each measurement is off besides, as stalls and bursts make it.
+    pub jitter: f64,
     noise: u64,
 }
 
@@ -50,7 +52,8 @@ impl Traffic {
     pub fn measure(&mut self, span: &Span) -> Load {
         let Range { start, end } = keys(span);
         let rate = self.rate(span);
-        let error = (rate.sqrt() + 0.05 * rate) * (0..3).map(|_| self.random()).sum::<f64>();
+        let error = (rate.sqrt() + (0.05 + self.jitter) * rate)
+            * (0..3).map(|_| self.random()).sum::<f64>();
         let measured = (rate + error).max(0.0);
         if measured < 50.0 {
             return Load { rate: measured, ..Load::default() };
