@@ -5,6 +5,9 @@
 //! does (Chen, Toueg and Aguilera, "On the Quality of Service of Failure Detectors", 2002): it is
 //! twice the longest that the node has lately had to wait for a renewal.
 //!
+//! On shared hosts every node stalls now and then, and a stall that outlasts the lease costs an election.
+//! So if most peers have stalled briefly, the node expects the same of itself for a minute or so.
+//!
 //! Safety rests on none of this. A follower promises any lease up to a fixed bound, and after a
 //! restart it assumes that it promised that bound.
 
@@ -18,6 +21,10 @@ use tally_types::{Interval, NodeId, Timestamp, Uptime};
 
 /// What is left of a remembered wait after one heartbeat. That halves it in seven seconds.
 const DECAY: f64 = 0.99;
+/// A peer's own stall is remembered twenty times as long, up to this length. One of under 100 ms
+/// changes nothing, and one of this length adds about half a second to a failover.
+const BRIEF_STALL: Duration = Duration::from_millis(300);
+const BRIEF_STALL_DECAY: f64 = 0.9995;
 /// A node whose entries wait for its peers suspects that it is deaf after this long with no frame.
 /// If it is wrong, that only delays a renewal by a round trip.
 const DEAF_AFTER: Duration = Duration::from_millis(25);
@@ -30,6 +37,8 @@ struct Peer {
     sent: Uptime,
     /// The longest recent time from sending it one heartbeat until it answered the next.
     wait: Duration,
+    /// The longest that it has kept an answer back over a longer time, while this node did not stall.
+    stall: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -43,18 +52,34 @@ pub(crate) struct Renewals {
     seems_deaf: bool,
     /// The clock's `latest` when all leases were last renewed.
     renewed_at: Timestamp,
+    /// When the node's own last stall ended.
+    resumed_at: Uptime,
 }
 
 impl Renewals {
     /// Returns the lease duration to ask for from now on. Call it once in each heartbeat interval.
     pub fn review(&mut self, now: Uptime) -> Duration {
         self.peers.retain(|_, peer| now - peer.answered < MAX_LEASE_DURATION);
-        self.peers.values_mut().for_each(|peer| peer.wait = peer.wait.mul_f64(DECAY));
-        let mut waits = Vec::from_iter(self.peers.values().map(|peer| peer.wait));
-        waits.sort_unstable();
-        // The quicker half of the peers make a quorum with this node.
-        let wait = waits.get(waits.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-        (wait * 2).clamp(MIN_LEASE_DURATION, MAX_LEASE_DURATION)
+        for Peer { wait, stall, .. } in self.peers.values_mut() {
+            (*wait, *stall) = (wait.mul_f64(DECAY), stall.mul_f64(BRIEF_STALL_DECAY));
+        }
+        let wait = self.of_quorum(|peer| peer.wait);
+        let stall = self.of_quorum(|peer| peer.stall);
+        // One stall may follow another before a heartbeat has got out.
+        let outlasts_stalls = timing::lease_duration(HEARTBEAT_INTERVAL + stall * 2);
+        (wait * 2).max(outlasts_stalls).clamp(MIN_LEASE_DURATION, MAX_LEASE_DURATION)
+    }
+
+    /// The highest `measure` among the quicker half of the peers, which make a quorum with this node.
+    fn of_quorum(&self, measure: fn(&Peer) -> Duration) -> Duration {
+        let mut values = Vec::from_iter(self.peers.values().map(measure));
+        values.sort_unstable();
+        values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+    }
+
+    /// Notes that the node itself has been stalled until `now`.
+    pub fn note_stall(&mut self, now: Uptime) {
+        self.resumed_at = now;
     }
 
     /// Notes that a frame has come.
@@ -67,9 +92,13 @@ impl Renewals {
         self.has_peer_returned |= self.skipped.contains(&peer);
         // A peer that is back from a pause answers old heartbeats first. Those are not timed, since
         // no lease would have outlasted the pause.
-        let new = Peer { answered: now, sent: now, wait: Duration::ZERO };
+        let new = Peer { answered: now, sent: now, wait: Duration::ZERO, stall: Duration::ZERO };
         let peer = self.peers.entry(peer).or_insert(new);
         peer.wait = peer.wait.max((now - peer.sent).min(MAX_LEASE_DURATION / 2));
+        if peer.sent >= self.resumed_at {
+            let stall = (now - peer.sent).saturating_sub(HEARTBEAT_INTERVAL);
+            peer.stall = peer.stall.max(stall.min(BRIEF_STALL));
+        }
         (peer.answered, peer.sent) = (now, peer.sent.max(renewal.sent));
     }
 

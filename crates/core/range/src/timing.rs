@@ -73,6 +73,11 @@ pub const fn election_timeout(lease_duration: Duration) -> Duration {
     ms(lease_duration.as_millis() as u64 * 3 / 4)
 }
 
+/// The lease that has this [`election_timeout`].
+pub fn lease_duration(election_timeout: Duration) -> Duration {
+    election_timeout * 4 / 3
+}
+
 /// How often a range that is neither read nor written logs a ceiling. After a lost majority, users'
 /// keys must still have their versions from the last one on.
 pub fn idle_ceiling_interval(retention: Duration) -> Duration {

@@ -15,7 +15,7 @@ mod load;
 pub(crate) mod meter;
 mod sets;
 
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use tally_directory::Policy;
 use tally_routing::RELAY_ABOVE;
@@ -25,7 +25,7 @@ use self::{
     load::{OpenLoopLoad, Served},
     meter::Meter,
 };
-use crate::{Layout, Rng, World, ms};
+use crate::{Layout, RandomStalls, Rng, World, ms};
 
 const ZONES: u16 = 5;
 const SECOND: Duration = ms(1000);
@@ -54,6 +54,11 @@ pub struct Scale {
     // See journal/cells-or-random.md.
     #[arg(long)]
     pub repair: bool,
+    /// Freezes each node for this share of the time, in place of the other faults, and counts what moves
+    // Gains the counts in journal/holding-still.md. Off because it replaces the other faults. Turn it on
+    // after a change to placement, verdicts or leases.
+    #[arg(long, conflicts_with = "repair")]
+    pub stalls: Option<f64>,
     /// Picks the layout and the requests
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -99,7 +104,11 @@ impl Scale {
         let load = story.gather();
         story.watch("cold clients", 3);
         story.watch("steady", 1);
-        let load = if self.repair { story.lose_a_node(load) } else { story.lose_all(load) };
+        let load = match self.stalls {
+            Some(share) => story.hold_still(load, share),
+            None if self.repair => story.lose_a_node(load),
+            None => story.lose_all(load),
+        };
         drop(load);
         story.check();
         story.seconds
@@ -175,6 +184,40 @@ impl Story<'_> {
             statuses().filter(|it| it.counters.snapshots > 0).count(),
         );
         load
+    }
+
+    fn hold_still(&mut self, load: OpenLoopLoad, share: f64) -> OpenLoopLoad {
+        let mut stalls = RandomStalls::new(share, self.rng.fork());
+        for (label, seconds) in [("the first minute", 60), ("the next five", 300)] {
+            let before = self.changes();
+            for _ in 0..seconds * SECOND.as_millis() / RandomStalls::STEP.as_millis() {
+                stalls.step(&mut self.world);
+                self.world.run_for(RandomStalls::STEP);
+            }
+            self.record(label);
+            let changes = self.changes().into_iter().map(|(name, it)| (name, it - before[name]));
+            let changes = BTreeMap::from_iter(changes.filter(|(_, count)| *count > 0));
+            println!("{label}: {} ranges, {changes:?}", self.world.leaseholders().len());
+        }
+        stalls.end(&mut self.world);
+        load
+    }
+
+    /// The changes that the directory has asked for, by cause, and what the nodes have counted of them.
+    fn changes(&self) -> BTreeMap<&'static str, u64> {
+        let mut sums = BTreeMap::new();
+        for status in self.world.nodes().into_iter().filter_map(|node| self.world.status(node)) {
+            let counters = status.counters;
+            let effects = [
+                ("tenures", counters.leases_opened),
+                ("leases_lost", counters.leases_lost),
+                ("snapshots", counters.snapshots),
+            ];
+            for (name, count) in counters.changes.iter().chain(effects) {
+                *sums.entry(name).or_default() += count;
+            }
+        }
+        sums
     }
 
     fn check(&mut self) {

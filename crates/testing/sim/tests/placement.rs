@@ -33,7 +33,15 @@ fn nodes_that_start_together_share_the_leases_without_help() {
 
 #[test]
 fn cold_clients_and_lost_zones_cause_no_storm() {
-    let scale = Scale { nodes: 15, ranges: 20, clients: 1.0, rate: 40.0, repair: false, seed: 1 };
+    let scale = Scale {
+        nodes: 15,
+        ranges: 20,
+        clients: 1.0,
+        rate: 40.0,
+        repair: false,
+        stalls: None,
+        seed: 1,
+    };
     let seconds = scale.run();
     let offered = 15 * 40 * 17 / 3;
     for Second { label, served, meter } in &seconds {

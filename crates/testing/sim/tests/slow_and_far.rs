@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tally_client::AccountId;
 use tally_directory::Policy;
-use tally_sim::{Layout, Rng, Scene, ms};
+use tally_sim::{Layout, RandomStalls, Rng, Scene, ms};
 use tally_types::{NodeId, Suitability, When};
 
 const VICTIM: NodeId = NodeId(5);
@@ -143,7 +143,7 @@ fn a_node_whose_links_have_got_slow_loses_its_leases() {
 
 /// The client is in node 2's zone.
 #[test]
-fn a_slow_node_relays_nothing() {
+fn a_slow_node_relays_nothing_until_it_is_on_probation() {
     let (mut scene, relay) =
         (cluster_of(Layout { relays: true, ..Layout::plain(5) }, &[]), NodeId(2));
     let relayed = [10, 5].map(|seconds| {
@@ -151,6 +151,10 @@ fn a_slow_node_relays_nothing() {
         scene.status(relay).unwrap().counters.relayed
     });
     assert!(relayed[0] > 0 && relayed[1] == relayed[0], "{relayed:?}");
+
+    load(&mut scene, 20, |_, _| {});
+    assert_eq!(verdict(&scene, relay), Suitability::Probation);
+    assert!(scene.status(relay).unwrap().counters.relayed > relayed[1]);
 }
 
 #[test]
@@ -187,6 +191,28 @@ fn no_lease_moves_for_calm_traffic_for_one_pause_or_when_all_nodes_are_slow() {
     scene.network.latency = ms(15);
     load(&mut scene, 10, |_, _| {});
     assert_eq!(leases_opened(&scene), before);
+}
+
+/// It is all one load, since a node would stay frozen while the end of another was awaited.
+#[test]
+fn leases_stay_while_every_node_stalls_now_and_then_but_leave_one_that_is_far_worse() {
+    let (mut scene, mut stalls) = (cluster(&[]), RandomStalls::new(0.1, Rng::for_scenario()));
+    let mut before = 0;
+    load(&mut scene, 95, |scene, time| {
+        stalls.step(scene);
+        match time {
+            30_000 => before = leases_opened(scene),
+            75_000 => {
+                let moved = leases_opened(scene) - before;
+                assert!(moved <= 3, "{moved} leases moved");
+                assert!(holders(scene).contains(&VICTIM.0));
+            }
+            75_001.. if time % 500 < 300 => scene.pause(VICTIM),
+            75_001.. => scene.resume(VICTIM),
+            _ => {}
+        }
+    });
+    assert_eq!((verdict(&scene, VICTIM), holders(&scene)), (Suitability::Slow, vec![1, 2, 3, 4]));
 }
 
 #[test]

@@ -69,6 +69,8 @@ impl Peer {
 pub(crate) struct PeerTimer {
     peers: BTreeMap<NodeId, Peer>,
     window_began: Uptime,
+    /// When the node's own last stall ended.
+    resumed_at: Uptime,
 }
 
 impl PeerTimer {
@@ -81,8 +83,13 @@ impl PeerTimer {
         }
         // Heartbeats that were lost are never answered, but the wait began with the first of them.
         let waiting_since = peer.last_sent.map_or(sent, |last| sent.min(last + HEARTBEAT_INTERVAL));
-        peer.longest = peer.longest.max(now - waiting_since);
+        peer.longest = peer.longest.max(now - waiting_since.max(self.resumed_at));
         peer.last_sent = peer.last_sent.max(Some(sent));
+    }
+
+    /// Notes that the node itself has been stalled until `now`, which is no fault of its peers.
+    pub fn note_stall(&mut self, now: Uptime) {
+        self.resumed_at = now;
     }
 
     /// Call it at each round of heartbeats, with the nodes that they go to, in order.

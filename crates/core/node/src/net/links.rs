@@ -84,16 +84,25 @@ pub(crate) struct Links {
     passing: Vec<(NodeId, Frame)>,
     /// Neighbours to or from which frames have begun to take a new detour.
     rerouted: Vec<NodeId>,
+    /// For how many more rounds the node's own stall explains why others have not heard it.
+    stall_rounds: u8,
 }
 
 impl Links {
     pub fn new(me: NodeId) -> Self {
         let (neighbours, broken, passing, rerouted) = Default::default();
-        Self { me, neighbours, broken, passing, rerouted }
+        Self { me, neighbours, broken, passing, rerouted, stall_rounds: 0 }
+    }
+
+    /// Notes that the node has missed a round. Some neighbours will say that they do not hear it, and a detour
+    /// by way of another would make all its heartbeats depend on that one.
+    pub fn note_stall(&mut self) {
+        self.stall_rounds = SILENT_ROUNDS;
     }
 
     /// Begins a heartbeat round. `neighbours` must be in order.
     pub fn begin_round(&mut self, neighbours: &[NodeId]) {
+        self.stall_rounds = self.stall_rounds.saturating_sub(1);
         self.neighbours.retain(|node, _| neighbours.binary_search(node).is_ok());
         self.broken.retain(|(_, to), age| {
             *age += 1;
@@ -130,7 +139,10 @@ impl Links {
             let is_best_source = |it: &Neighbour| to == peer || it.since_heartbeat >= SILENT_ROUNDS;
             // News also ages at each hop, or two nodes could keep each other's copy young for ever.
             let age = age.saturating_add(u8::from(to != peer));
+            let is_direct = self.neighbours.get(&to).is_some_and(|it| it.next_hop.is_none());
+            let is_explained = from == self.me && self.stall_rounds > 0 && is_direct;
             if age < MAX_AGE
+                && !is_explained
                 && self.neighbours.get(&to).is_some_and(is_best_source)
                 && (from == self.me || self.neighbours.contains_key(&from))
             {

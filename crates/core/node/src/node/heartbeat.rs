@@ -164,6 +164,13 @@ impl Node {
     /// Notes that the node `busy`, which may be this one, has been unable to attend to heartbeats.
     pub(super) fn excuse_silence(&mut self, busy: NodeId, since: Uptime) {
         reached("silence excused");
+        if busy == self.host.id {
+            self.renewals.note_stall(self.host.uptime);
+            self.monitor.peer_timer.note_stall(self.host.uptime);
+            if self.host.uptime - since > timing::HEARTBEAT_INTERVAL {
+                self.links.note_stall();
+            }
+        }
         for hosted in self.replicas.iter_mut() {
             hosted.replica.excuse_silence(busy, since, &self.host);
         }

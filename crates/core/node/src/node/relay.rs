@@ -184,9 +184,10 @@ impl Relay {
     }
 }
 
-/// A node that is only far is still the nearest for the callers in its zone.
+/// A node that is only far is still the nearest for the callers in its zone. One on probation has been
+/// quick for seconds, and can stop relaying at no cost if it relapses.
 fn is_fit_to_relay(host: &Host) -> bool {
-    host.wants_leases() && !matches!(host.suitability, Suitability::Slow | Suitability::Probation)
+    host.wants_leases() && host.suitability != Suitability::Slow
 }
 
 impl Node {
