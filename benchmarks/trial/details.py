@@ -59,6 +59,11 @@ def timeline(measured: Measured) -> Iterable[str]:
         yield summary.each_second(measured.run, "failed")
 
 
+def warm_up(measured: Measured) -> Iterable[str]:
+    committed = (f"{it['committed'] / 1000:.0f}" for it in measured.run["timeline"] if it["warmup"])
+    yield f"thousands committed in each second of the warm-up: {' '.join(committed)}"
+
+
 def slowest_commits(measured: Measured) -> Iterable[str]:
     """The stages of the slowest logged commits, as many as a thousandth of those that were timed."""
     start, end = summary.measured(measured.run)
@@ -133,6 +138,7 @@ ALL: dict[str, Callable[[Measured], Iterable[str]]] = {
     "machine": machine,
     "events": events,
     "timeline": timeline,
+    "warm-up": warm_up,
     "commits": slowest_commits,
     "seconds": slowest_seconds,
     "profile": profile,

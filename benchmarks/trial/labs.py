@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import signal
 import subprocess
 import threading
@@ -125,6 +126,14 @@ def freeze_coordinators(lab: Lab, over: threading.Event) -> None:
         holders = sorted((node for node in lab.status() if node["leases"]), key=lambda node: float(node["load"]))
         if holders:
             freeze(nodes[f"node{holders[len(holders) // 2]['id']}"], 1)
+
+
+def kill_the_merchants_leaseholder(lab: Lab, over: threading.Event) -> None:
+    """After ten seconds, and for good. The merchant's range is the busiest."""
+    if not over.wait(10):
+        ranges = re.findall(r"(\d+) +[\d.]+ \w*B +(\d+) *$", lab.tallydb("range list"), re.M)
+        leader, _ = max(ranges, key=lambda it: int(it[1]))
+        lab.tallydb(f"lab kill {leader}")
 
 
 def stall_every_node(lab: Lab, over: threading.Event) -> None:

@@ -56,6 +56,21 @@ ROWS = {
     "hostile": Row("the hostile mix", 37_500, load_flags="--workload hostile"),
     "stream": Row("through the libraries' stream", 150_000, load_flags="--via stream"),
     "wide-clock": Row("with ε = 250 ms", 150_000, lab_flags="--uncertainty 250ms"),
+    "failover": Row(
+        "the merchant's leaseholder is killed",
+        200_000,
+        seconds=20,
+        fault=labs.kill_the_merchants_leaseholder,
+        shows=("timeline",),
+    ),
+    "surge": Row(
+        "four times the rate during the warm-up",
+        200_000,
+        warmup=10,
+        seconds=10,
+        load_flags="--surge 4",
+        shows=("warm-up", "timeline"),
+    ),
     "ten": Row("ten nodes; to force relays, build with RELAY_ABOVE at 0", 150_000, nodes=10),
     "frozen": Row(
         "25 nodes, of which a coordinator is frozen for a second at a time",

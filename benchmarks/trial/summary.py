@@ -135,7 +135,7 @@ def machine(window: Window) -> str:
 def describe(name: str, run: Run, hosts: dict[str, list[Sample]], faults: list[dict[str, Any]]) -> Iterable[str]:
     start, end = measured(run)
     yield f"== {name}: {outcome(run)}"
-    yield each_second(run, "commit_p99_ms")
+    yield from (each_second(run, figure) for figure in ("committed", "commit_p99_ms"))
     if run["failed"]:
         yield each_second(run, "failed")
     for fault in sorted(faults, key=lambda fault: float(fault["time"])):

@@ -69,6 +69,11 @@ pub struct Args {
     // the flag; journal/the-tail.md covers overload.
     #[arg(long, default_value_t = 1, value_name = "TIMES", value_parser = clap::value_parser!(u8).range(1..))]
     pub surge: u8,
+    /// After the warm-up, raise the whole load steadily until it ends at this many times its rate
+    // Gains the rate at which refusals begin, from the timeline of one run in place of several. Off
+    // because no rate lasts. Turn it on to find a cluster's limit. See journal/ten-and-forty.md.
+    #[arg(long, default_value_t = 1, value_name = "TIMES", value_parser = clap::value_parser!(u8).range(1..))]
+    pub ramp: u8,
     /// Offer uniform transfers for this long, before those of the workload
     // Gains a view of how placement meets a sudden skew, a gain that was not measured. Off because
     // it changes the load. Turn it on to watch hot ranges split. No journal entry covers it.
@@ -199,11 +204,12 @@ impl Args {
             length: self.warmup() + Duration::from_secs_f64(self.seconds),
             calm: Duration::from_secs(self.calm.into()),
             surge: (self.warmup(), self.surge.into()),
+            ramp: self.ramp.into(),
             seed: choices.seed,
             salt: choices.salt,
         };
         let reads = reads * f64::from(self.accounts_per_read);
-        let peak = f64::from(self.surge) * self.workload.burstiness();
+        let peak = f64::from(self.surge.max(self.ramp)) * self.workload.burstiness();
         let is_dearer = (self.workload, self.via) == (Workload::Hostile, Via::Rust);
         let cost = if is_dearer { HOSTILE_COST } else { 1.0 };
         mix.plan(self.threads((self.rate + reads) * peak * cost, choices))

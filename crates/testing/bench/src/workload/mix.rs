@@ -62,6 +62,8 @@ pub struct Mix {
     pub calm: Duration,
     /// Until then, requests come this many times as fast.
     pub surge: (Duration, f64),
+    /// After the surge's time the rate rises steadily, and ends at this many times the usual one.
+    pub ramp: f64,
     pub seed: u64,
     /// Differs between runs even when the seed does not, so that their transfers are distinct.
     pub salt: u64,
@@ -85,6 +87,20 @@ impl Mix {
                 .map(|thread| self.schedule(thread, threads as u64))
                 .collect(),
         })
+    }
+
+    /// When a request is due that the usual rate would send at `even` seconds, unless that is after
+    /// the end.
+    fn due(&self, even: f64) -> Option<f64> {
+        let (until, times) = (self.surge.0.as_secs_f64(), self.surge.1);
+        let length = self.length.as_secs_f64();
+        let mut due = (even / times).max(even - until * (times - 1.0));
+        if self.ramp > 1.0 && due > until {
+            // In t seconds a ramp sends as much as the usual rate does in t + slope × t² / 2.
+            let slope = (self.ramp - 1.0) / (length - until);
+            due = until + ((1.0 + 2.0 * slope * (due - until)).sqrt() - 1.0) / slope;
+        }
+        (due < length).then_some(due)
     }
 
     fn schedule(self, thread: u64, threads: u64) -> Schedule {
@@ -263,11 +279,7 @@ impl Iterator for Generator {
         // Numbers that are not negative have the same order as their bits.
         let (kind, pace) =
             self.paces.iter_mut().enumerate().min_by_key(|(_, it)| it.due.to_bits())?;
-        let (even, (until, times)) = (pace.take(), self.mix.surge);
-        let even = (even / times).max(even - until.as_secs_f64() * (times - 1.0));
-        if even >= self.mix.length.as_secs_f64() {
-            return None;
-        }
+        let even = self.mix.due(pace.take())?;
         let due = if self.mix.workload == Workload::Hostile { hostile::bunch(even) } else { even };
         let action = match kind {
             0 => self.transfer(due),
@@ -299,6 +311,7 @@ mod tests {
             length,
             calm: Duration::ZERO,
             surge: (Duration::ZERO, 1.0),
+            ramp: 1.0,
             seed: 1,
             salt: 2,
         }
@@ -373,6 +386,19 @@ mod tests {
                 assert!(accounts.iter().all(|account| scope.contains(account.0)), "{workload:?}");
             }
         }
+    }
+
+    #[test]
+    fn a_ramp_begins_after_the_warm_up_and_ends_at_its_top() {
+        let warm_up = (Duration::from_secs(2), 1.0);
+        let ramp = Mix { surge: warm_up, ramp: 3.0, ..mix(Workload::Uniform, 1000) };
+        let mut each_second = [0_u32; 12];
+        for (due, action) in ramp.plan(2).unwrap().schedules.into_iter().flatten() {
+            each_second[due.as_secs() as usize] += u32::from(matches!(action, Action::Transfer(_)));
+        }
+        let expected = [3000, 3000, 3300, 3900, 4500, 5100, 5700, 6300, 6900, 7500, 8100, 8700];
+        let is_near = each_second.iter().zip(expected).all(|(sent, it)| sent.abs_diff(it) <= 1);
+        assert!(is_near, "{each_second:?}");
     }
 
     #[test]
