@@ -21,7 +21,7 @@
 //!
 //! Every number is in [`limits`]. `node/admission.rs` connects these parts to the node.
 
-mod bulkheads;
+pub(crate) mod bulkheads;
 mod lane;
 pub(crate) mod limits;
 mod permits;

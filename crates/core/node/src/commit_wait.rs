@@ -38,13 +38,17 @@ impl<T> CommitWait<T> {
 
     /// Returns the reply if it may go now, and otherwise keeps it.
     pub fn pass(&mut self, reply: T, reveals: Reveals, clock: Option<Interval>) -> Option<T> {
-        match reveals.newest() {
-            Some(newest) if !has_passed(newest, clock) => {
-                self.order.push(Reverse((newest, self.waiting.insert(reply))));
-                None
-            }
-            _ => Some(reply),
+        if !must_wait(reveals, clock) {
+            return Some(reply);
         }
+        self.keep(reply, reveals);
+        None
+    }
+
+    /// Keeps a reply that [must wait](must_wait).
+    pub fn keep(&mut self, reply: T, reveals: Reveals) {
+        let newest = reveals.newest().expect("a reply that reveals nothing never waits");
+        self.order.push(Reverse((newest, self.waiting.insert(reply))));
     }
 
     /// Takes a kept reply that may go now.
@@ -64,6 +68,7 @@ impl<T> CommitWait<T> {
 }
 
 /// Whether [`CommitWait::pass`] would keep such a reply.
+#[inline]
 pub(crate) fn must_wait(reveals: Reveals, clock: Option<Interval>) -> bool {
     reveals.newest().is_some_and(|newest| !has_passed(newest, clock))
 }

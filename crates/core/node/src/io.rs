@@ -11,7 +11,7 @@ use tally_types::{
     Suitability, Uptime,
 };
 
-use crate::{Frame, OpenParcel, ReadList, SortingPlan, Timings};
+use crate::{CommitList, Frame, OpenParcel, ReadList, SortingPlan, Timings};
 
 /// Names a connection of a client or a gateway. The driver chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -45,7 +45,9 @@ pub enum Input {
     Frame(Frame),
     /// Calls from a client. Give them after the turn's other inputs, which finish older work.
     Calls(Arrival),
-    /// Strong reads that a [`CallSorter`](crate::CallSorter) has taken out of arrivals.
+    /// Plain commits that a [`CallSorter`](crate::CallSorter) has taken out of arrivals.
+    Commits(CommitList),
+    /// Strong reads, which it has taken out likewise.
     Reads(ReadList),
     /// Calls to relay, which it has taken out likewise.
     Parcel(OpenParcel),

@@ -126,4 +126,4 @@ pub use rejoin::{
     stop_note::StopNote,
     survey::Survey,
 };
-pub use sorting::{CallSorter, ReadList, SortingPlan};
+pub use sorting::{CallList, CallSorter, CommitList, ReadList, SortingPlan};

@@ -14,11 +14,11 @@ mod feed;
 mod heartbeat;
 mod install;
 mod lifecycle;
+mod lists;
 mod prefetch;
 mod relay;
 mod route_lookup;
 mod status;
-mod strong_reads;
 
 use std::{mem, sync::Arc};
 
@@ -230,6 +230,7 @@ impl Node {
         match input {
             Input::Frame(frame) => self.receive(frame),
             Input::Calls(arrival) => self.take_arrival(arrival),
+            Input::Commits(list) => self.take_commits(list),
             Input::Reads(list) => self.take_reads(list),
             Input::Parcel(parcel) => self.take_sorted_parcel(parcel),
             Input::SessionOpened(client, requester) => {
@@ -301,7 +302,7 @@ impl Node {
             self.router.resend(now.uptime, peer);
             self.interrupt_relayed_calls(peer);
         }
-        self.relay.take_reads().into_iter().for_each(|list| self.take_reads(list));
+        self.take_relayed_lists();
         self.admit_queued_calls();
         self.release_calls();
         for range in self.host.checks.take_answered() {

@@ -1,21 +1,23 @@
-//! The work on single calls that a driver does for its node, on other threads: sorting strong reads by
-//! range, and the calls that are to be relayed by next node.
+//! The work on single calls that a driver does for its node, on other threads: sorting strong reads and plain
+//! commits by range, and the calls that are to be relayed by next node.
 
 use std::{mem, sync::Arc};
 
-use tally_range::StrongRead;
-use tally_txn::Origin;
+use tally_range::{PlainCommit, StrongRead};
+use tally_txn::{Caller, Origin};
 use tally_types::{
-    Call, DataRequest, Forward, NodeId, RangeId, Request, Timestamp, Uptime, When, prefetch_spare,
+    Call, DataRequest, Forward, NodeId, RangeId, Request, Span, Timestamp, Transaction, Uptime,
+    When, is_collected, prefetch_spare,
 };
 
 use crate::{
     Arrival, Input,
+    admission::{bulkheads::compartment_of, limits::FREE_PAYLOAD_BYTES},
     net::parcel::{Packer, Sender},
     replicas::table::Layout,
 };
 
-/// A list is admitted whole, so it is kept to a part of what one turn may take.
+/// A list of reads is admitted whole, so it is kept to a part of what one turn may take.
 const MAX_LIST_LENGTH: usize = 256;
 
 /// What calls are sorted by. The node checks each list and parcel, so an old plan costs only speed.
@@ -38,42 +40,84 @@ pub(crate) enum Way {
     Nowhere,
 }
 
-/// Strong reads of one range, from any clients and relays.
+/// Calls of one kind for one range, from any clients and relays.
 #[derive(Debug)]
-pub struct ReadList {
+pub struct CallList<T> {
     pub(crate) range: RangeId,
-    /// That of the layout by which the reads were sorted. The node may have another by now.
+    /// That of the layout by which the calls were sorted. The node may have another by now.
     pub(crate) layout_version: u64,
-    pub(crate) reads: Vec<StrongRead>,
+    pub(crate) calls: Vec<T>,
     /// When the first of them reached the driver.
     pub(crate) arrived: Uptime,
 }
 
-#[derive(Debug, Default)]
-struct Slot {
-    filling: Option<ReadList>,
-    /// The length of the last list. Growing the next step by step would copy it.
-    last_length: usize,
+/// Strong reads of one range.
+pub type ReadList = CallList<StrongRead>;
+/// Plain commits for one range to coordinate.
+pub type CommitList = CallList<PlainCommit>;
+
+/// The lists of one kind of call.
+#[derive(Debug)]
+struct Lists<T> {
+    /// For each range of the layout in order, the list that is being filled and the length of the last.
+    /// Growing the next step by step would copy it.
+    slots: Vec<(Option<CallList<T>>, usize)>,
+    /// The slots that may have a list.
+    used: Vec<usize>,
+    closed: Vec<CallList<T>>,
 }
 
-/// Takes calls out of arrivals. It gathers strong reads in a list for each range, and the calls that are
+impl<T> Default for Lists<T> {
+    fn default() -> Self {
+        Self { slots: Vec::new(), used: Vec::new(), closed: Vec::new() }
+    }
+}
+
+impl<T> Lists<T> {
+    fn lay_out(&mut self, layout: &Layout) {
+        self.close();
+        self.slots.resize_with(layout.len(), Default::default);
+    }
+
+    #[inline]
+    fn add(&mut self, layout: &Layout, (place, range): (usize, RangeId), call: T, arrived: Uptime) {
+        let (filling, last_length) = &mut self.slots[place];
+        let list = filling.get_or_insert_with(|| {
+            self.used.push(place);
+            let calls = Vec::with_capacity((2 * *last_length + 4).min(MAX_LIST_LENGTH));
+            CallList { range, layout_version: layout.version(), calls, arrived }
+        });
+        list.calls.push(call);
+        prefetch_spare(&mut list.calls);
+        *last_length = list.calls.len();
+        if *last_length == MAX_LIST_LENGTH {
+            self.closed.extend(filling.take());
+        }
+    }
+
+    /// Ends the lists that are being filled, and gives them with those that were full.
+    fn close(&mut self) -> &mut Vec<CallList<T>> {
+        let lists = self.used.drain(..).filter_map(|place| self.slots[place].0.take());
+        self.closed.extend(lists);
+        &mut self.closed
+    }
+}
+
+/// Takes calls out of arrivals. It gathers strong reads and plain commits in lists for each range, and the calls that are
 /// to be relayed in a parcel for each next node.
 #[derive(Debug, Default)]
 pub struct CallSorter {
     plan: Arc<SortingPlan>,
-    /// One for each range of the layout, in order.
-    slots: Vec<Slot>,
-    /// The slots that may have a list.
-    used: Vec<usize>,
-    closed: Vec<ReadList>,
+    commits: Lists<PlainCommit>,
+    reads: Lists<StrongRead>,
     parcels: Packer,
 }
 
 impl CallSorter {
     /// Sorts by [`Output::plan`](crate::Output::plan) from now on.
     pub fn set_plan(&mut self, plan: Arc<SortingPlan>) {
-        self.close_lists();
-        self.slots.resize_with(plan.layout.len(), Slot::default);
+        self.commits.lay_out(&plan.layout);
+        self.reads.lay_out(&plan.layout);
         self.plan = plan;
     }
 
@@ -111,45 +155,62 @@ impl CallSorter {
         false
     }
 
-    /// Puts a call in its range's list, if it is a strong read.
+    /// Puts a call in a list of its range's, if it is a strong read or a plain commit.
     #[inline]
     pub(crate) fn try_list(&mut self, origin: Origin, call: &mut Call, arrived: Uptime) -> bool {
-        let Request::Data(DataRequest::Read { key, when: When::Now }) = &mut call.request else {
-            return false;
-        };
         // A repeat has its own place in the admission queue.
         if call.forward != Forward::No || call.id.is_repeat() {
             return false;
         }
-        let layout = &self.plan.layout;
-        let Some((place, range)) = layout.locate(key, Timestamp::MAX) else { return false };
-        let Slot { filling, last_length } = &mut self.slots[place];
-        let list = filling.get_or_insert_with(|| {
-            self.used.push(place);
-            let reads = Vec::with_capacity((2 * *last_length).min(MAX_LIST_LENGTH));
-            ReadList { range, layout_version: layout.version(), reads, arrived }
-        });
-        list.reads.push(StrongRead { origin, id: call.id, key: mem::take(key) });
-        prefetch_spare(&mut list.reads);
-        *last_length = list.reads.len();
-        self.closed.extend(filling.take_if(|list| list.reads.len() == MAX_LIST_LENGTH));
+        let (layout, caller) = (&*self.plan.layout, Caller::of(origin, call));
+        match &mut call.request {
+            Request::Data(DataRequest::Read { key, when: When::Now }) => {
+                let Some(slot) = layout.locate(key, Timestamp::MAX) else { return false };
+                let read = StrongRead { origin, id: call.id, key: mem::take(key) };
+                self.reads.add(layout, slot, read, arrived);
+            }
+            Request::Data(DataRequest::Commit(transaction)) if is_plain(transaction) => {
+                let Some(slot) = layout.locate(&transaction.id, Timestamp::MAX) else {
+                    return false;
+                };
+                let commit = describe(caller, transaction.clone(), layout.span(slot.0));
+                self.commits.add(layout, slot, commit, arrived);
+            }
+            _ => return false,
+        }
         true
     }
 
     /// Takes the parcels and the lists.
     pub fn take(&mut self) -> impl Iterator<Item = Input> {
-        self.close_lists();
-        self.parcels.take().map(Input::Parcel).chain(self.closed.drain(..).map(Input::Reads))
+        let commits = self.commits.close().drain(..).map(Input::Commits);
+        let reads = self.reads.close().drain(..).map(Input::Reads);
+        self.parcels.take().map(Input::Parcel).chain(commits).chain(reads)
     }
 
     /// Takes only the lists.
-    pub(crate) fn take_lists(&mut self) -> Vec<ReadList> {
-        self.close_lists();
-        mem::take(&mut self.closed)
+    pub(crate) fn take_lists(&mut self) -> (Vec<CommitList>, Vec<ReadList>) {
+        (mem::take(self.commits.close()), mem::take(self.reads.close()))
     }
+}
 
-    fn close_lists(&mut self) {
-        let lists = self.used.drain(..).filter_map(|place| self.slots[place].filling.take());
-        self.closed.extend(lists);
+/// Whether a commit weighs one, counts against no limit on bytes, and has no timestamp to wait for.
+#[inline]
+fn is_plain(transaction: &Transaction) -> bool {
+    (1..=PlainCommit::MAX_ROWS).contains(&transaction.ops.len())
+        && !transaction.ops.iter().any(|op| is_collected(&op.key))
+        && transaction.snapshot().is_none()
+        && transaction.first_lead().is_none()
+        && transaction.payload_bytes() <= FREE_PAYLOAD_BYTES
+}
+
+/// `span` is that of the range that is to coordinate it.
+#[inline]
+pub(crate) fn describe(caller: Caller, transaction: Arc<Transaction>, span: &Span) -> PlainCommit {
+    let (mut compartments, mut local_rows) = ([0; _], 0);
+    for (compartment, op) in compartments.iter_mut().zip(&transaction.ops) {
+        *compartment = compartment_of(&op.key);
+        local_rows += u8::from(span.contains_key(&op.key));
     }
+    PlainCommit { caller, rows: transaction.ops.len() as u8, transaction, compartments, local_rows }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, mem};
 
 use tally_storage::LogPoint;
-use tally_txn::{Caller, Effect, Referral};
+use tally_txn::{Effect, Referral};
 use tally_types::{prefetch_spare, testhooks::reached};
 
 use crate::{Actions, RangeEffect};
@@ -77,11 +77,9 @@ fn interrupt(effects: Vec<RangeEffect>, out: &mut Actions) {
                 | Effect::Refer(caller, _),
             ) => (tenure.range, caller),
             RangeEffect::Tenure(..) => continue,
-            RangeEffect::Rows(range, rows) => {
+            RangeEffect::Answers(range, answers) => {
                 reached("reply lost its entry");
-                for (origin, answer, _) in rows.iter() {
-                    out.refer(range, Caller::new(origin, answer.id), Referral::Interrupted);
-                }
+                answers.callers().for_each(|it| out.refer(range, it, Referral::Interrupted));
                 continue;
             }
         };

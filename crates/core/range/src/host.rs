@@ -11,7 +11,7 @@ use tally_types::{
 };
 
 use crate::{
-    Child, Fetch, Geography, LeaderChecks, Meetings, NodeCeiling, RaftMessage, RowAnswers, StoreId,
+    Answers, Child, Fetch, Geography, LeaderChecks, Meetings, NodeCeiling, RaftMessage, StoreId,
     Writes, timing,
 };
 
@@ -250,7 +250,7 @@ pub enum RangeEffect {
     /// An effect of the transaction layer. Its result, if it has one, goes back to this tenure.
     Tenure(TenureId, Effect),
     /// Many of a tenure's replies at once.
-    Rows(RangeId, RowAnswers),
+    Answers(RangeId, Answers),
     /// The replica's own reply to a call. It reveals no write, so it needs no commit wait.
     Reply(RangeId, Caller, Result<Response, Rejection>),
     /// The replica's own referral: a reply to which the node adds the routes that it knows.

@@ -36,7 +36,7 @@ use self::{
     ceiling::Ceiling, lease::Lease, merge::UndoneMerge, read_index::ReadIndex, traffic::Traffic,
 };
 use crate::{
-    Command, CommitRule, Event, Host, RangeEffect, RangeState, RowAnswers, TenureId,
+    Answers, Command, CommitRule, Event, Host, RangeEffect, RangeState, TenureId,
     deferred::Deferred,
     group::Group,
     quorum::Electorate,
@@ -340,7 +340,7 @@ impl Leader {
                     self.ceiling.forgo(running.bring_home(id.range, ctx.host));
                 }
                 running.withdraw_calls(ctx.host);
-                release_or_defer_rows(self.term, self.ceiling, id, running.take_rows(), ctx);
+                release_or_defer_lists(self.term, self.ceiling, id, running.take_answers(), ctx);
                 let (effects, high) = running.into_inner().end();
                 release_or_defer(self.term, self.ceiling, id, effects.into_iter(), ctx);
                 Some(high)
@@ -429,7 +429,7 @@ impl Leader {
         if let Phase::Serving(id, running) = &mut self.phase
             && !running.is_lent()
         {
-            release_or_defer_rows(self.term, self.ceiling, *id, running.take_rows(), ctx);
+            release_or_defer_lists(self.term, self.ceiling, *id, running.take_answers(), ctx);
             release_or_defer(self.term, self.ceiling, *id, running.get().take_effects(), ctx);
         }
     }
@@ -459,15 +459,15 @@ fn release_or_defer(
     }
 }
 
-fn release_or_defer_rows(
+fn release_or_defer_lists(
     term: u64,
     ceiling: Ceiling,
     id: TenureId,
-    lists: impl Iterator<Item = (u64, RowAnswers)>,
+    lists: impl Iterator<Item = (u64, Answers)>,
     ctx: &mut LeaderContext,
 ) {
-    for (index, rows) in lists {
-        let index = index.max(ceiling.awaited_by_read(rows.highest_read(), ctx.state.covered()));
-        ctx.once_applied(LogPoint { index, term }, RangeEffect::Rows(id.range, rows));
+    for (index, list) in lists {
+        let index = index.max(ceiling.awaited_by_read(list.highest_read(), ctx.state.covered()));
+        ctx.once_applied(LogPoint { index, term }, RangeEffect::Answers(id.range, list));
     }
 }

@@ -108,7 +108,9 @@
 //! [amnesia]: https://doi.org/10.4230/LIPIcs.DISC.2017.36
 
 mod adoption;
+mod answers;
 mod archive;
+mod call_lists;
 mod commit_rule;
 mod deferred;
 mod eras;
@@ -125,7 +127,6 @@ mod message;
 mod node_ceiling;
 mod promises;
 mod quorum;
-mod read_lists;
 mod replay;
 mod replica;
 mod safe_time;
@@ -138,7 +139,9 @@ mod transition;
 mod writes;
 
 pub use adoption::Adoption;
+pub use answers::{Address, Answers};
 pub use archive::{ArchiveState, ArchiveStep, ArchiveTask, FilePoll, PollResult, end_of_period};
+pub use call_lists::{PlainCommit, StrongRead};
 pub use commit_rule::CommitRule;
 pub use farewell::Farewell;
 pub use geography::Geography;
@@ -154,7 +157,6 @@ pub use meetings::{Meetings, Process};
 pub use message::{FollowerReply, Heartbeat, HeartbeatResponse, RaftBlock, RaftMessage, Renewal};
 pub use node_ceiling::NodeCeiling;
 pub use quorum::Disk;
-pub use read_lists::{RowAnswers, StrongRead};
 pub use replay::{Proof, Replayed, read_up_to_damage, replay};
 pub use replica::{Hindrance, Replica, Work};
 pub use state::{Child, Command, MergeData, RangeState};

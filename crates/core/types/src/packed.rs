@@ -97,13 +97,13 @@ impl PackedReplies {
     /// Its replies, as far as they are whole.
     pub fn iter(&self) -> impl Iterator<Item = PackedReply<'_>> {
         let mut rest = &self.0[..];
-        std::iter::from_fn(move || {
-            let (id, after_id) = rest.split_first_chunk()?;
-            let (length, after_length) = after_id.split_first_chunk()?;
-            let result;
-            (result, rest) = after_length.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-            Some(PackedReply { id: CallId(u64::from_le_bytes(*id)), result })
-        })
+        std::iter::from_fn(move || take_reply(&mut rest))
+    }
+
+    /// The reply that was added when it had this many [bytes](Self::bytes).
+    #[inline]
+    pub fn at(&self, start: usize) -> PackedReply<'_> {
+        take_reply(&mut &self.0[start..]).expect("a reply begins there")
     }
 
     /// Cuts it into lists of at most `max_bytes`, or of one reply.
@@ -118,6 +118,15 @@ impl PackedReplies {
         }
         lists
     }
+}
+
+#[inline]
+fn take_reply<'a>(bytes: &mut &'a [u8]) -> Option<PackedReply<'a>> {
+    let (id, after_id) = bytes.split_first_chunk()?;
+    let (length, after_length) = after_id.split_first_chunk()?;
+    let result;
+    (result, *bytes) = after_length.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+    Some(PackedReply { id: CallId(u64::from_le_bytes(*id)), result })
 }
 
 #[inline]

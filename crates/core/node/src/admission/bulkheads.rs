@@ -13,11 +13,11 @@
 //! Each replica keeps many copies of those bytes for a while, and a commit that waits here has only one.
 //! So that a crowded row cannot fill it, each row's part of those bytes is counted too, and held to a multiple of what is free.
 
-use std::{collections::BTreeMap, hash::BuildHasher};
+use std::{collections::BTreeMap, hash::BuildHasher, num::NonZeroU32};
 
-use tally_txn::Caller;
+use tally_range::PlainCommit;
 use tally_types::{
-    DataRequest, FixedState, Forward, Overload, Request, Uptime, testhooks::reached,
+    DataRequest, FixedState, Forward, Key, Overload, Request, Uptime, testhooks::reached,
 };
 
 use super::{
@@ -33,7 +33,7 @@ const COMPARTMENTS: u64 = 1 << 13;
 /// A commit counts against this many of its rows. Debits come first.
 const ROWS_COUNTED: usize = 4;
 
-type Compartment = u16;
+pub(crate) type Compartment = u16;
 
 /// The compartment of large payloads.
 const PAYLOADS: Compartment = COMPARTMENTS as Compartment;
@@ -41,6 +41,10 @@ const PAYLOADS: Compartment = COMPARTMENTS as Compartment;
 const PAYLOAD_PER_FREE: usize = 3;
 /// and always one part in this many of the limit.
 const MIN_PAYLOAD_SHARE: usize = 8;
+
+pub(crate) fn compartment_of(row: &Key) -> Compartment {
+    (FixedState::default().hash_one(row) % COMPARTMENTS) as Compartment
+}
 
 /// The compartment that counts the large payloads of this one's rows.
 fn payloads_of(rows: &Compartment) -> Compartment {
@@ -112,12 +116,21 @@ impl Bulkheads {
         self.try_permit(now, applicant, Self::is_busy, refusals)
     }
 
+    /// The permit that [`Self::enter`] would give such a commit, and whether that is sparse. `None` if it would have to wait.
+    #[inline]
+    pub fn try_enter(&mut self, now: Uptime, commit: &PlainCommit) -> Option<(NonZeroU32, bool)> {
+        let mut compartments = [0; _];
+        compartments[..PlainCommit::MAX_ROWS].copy_from_slice(&commit.compartments);
+        let permit = Permit { compartments, rows: commit.rows, weight: 1, bytes: 0, since: now };
+        self.grant(permit, Self::is_busy).ok()
+    }
+
     /// Gives the call a permit and gives it back, unless one of its compartments `must_wait`.
     #[inline]
     fn try_permit(
         &mut self,
         now: Uptime,
-        mut applicant: Applicant,
+        applicant: Applicant,
         must_wait: impl Fn(&Self, Compartment) -> bool,
         refusals: &mut Refusals,
     ) -> Option<Applicant> {
@@ -135,8 +148,26 @@ impl Bulkheads {
             since: now,
         };
         for (compartment, op) in permit.compartments.iter_mut().zip(&transaction.ops) {
-            *compartment = (FixedState::default().hash_one(&op.key) % COMPARTMENTS) as Compartment;
+            *compartment = compartment_of(&op.key);
         }
+        match self.grant(permit, must_wait) {
+            Ok((number, is_sparse)) => {
+                Some(Applicant { permit: Some(number), is_sparse, ..applicant })
+            }
+            Err(full) => {
+                self.wait(now, full, applicant, refusals);
+                None
+            }
+        }
+    }
+
+    /// Returns the permit's number and whether its commit is sparse, or else a compartment that `must_wait`.
+    #[inline]
+    fn grant(
+        &mut self,
+        permit: Permit,
+        must_wait: impl Fn(&Self, Compartment) -> bool,
+    ) -> Result<(NonZeroU32, bool), Compartment> {
         let (compartments, Permit { weight, bytes, .. }) = (permit.compartments(), permit);
         let full = compartments
             .iter()
@@ -144,22 +175,19 @@ impl Bulkheads {
             .chain(counting_bytes(compartments, bytes))
             .find(|it| must_wait(self, *it));
         if let Some(full) = full {
-            self.wait(now, full, applicant, refusals);
-            return None;
+            return Err(full);
         }
 
         compartments.iter().for_each(|it| self.used[usize::from(*it)] += weight);
-        applicant.is_sparse =
-            compartments.iter().all(|it| self.used[usize::from(*it)] <= MAX_SPARSE);
+        let is_sparse = compartments.iter().all(|it| self.used[usize::from(*it)] <= MAX_SPARSE);
         counting_bytes(compartments, bytes).for_each(|it| self.used[usize::from(it)] += bytes);
-        applicant.permit = Some(self.permits.add(permit));
-        Some(applicant)
+        Ok((self.permits.add(permit), is_sparse))
     }
 
     /// Takes back the permit of a call that has been answered, if it has one.
     #[inline]
-    pub fn leave(&mut self, caller: Caller, has_outcome: bool) {
-        let Some(permit) = caller.permit.and_then(|number| self.permits.remove(number)) else {
+    pub fn leave(&mut self, permit: Option<NonZeroU32>, has_outcome: bool) {
+        let Some(permit) = permit.and_then(|number| self.permits.remove(number)) else {
             return;
         };
         if has_outcome {

@@ -10,8 +10,9 @@
 
 use std::{collections::VecDeque, num::NonZeroU32};
 
+use tally_range::PlainCommit;
 use tally_txn::{Caller, Origin};
-use tally_types::{Call, Overload, Uptime};
+use tally_types::{Call, DataRequest, Overload, Uptime};
 
 use super::limits::{
     OVERLOADED_AFTER, QUEUE_TIMEOUT, STANDING_QUEUE_MEMORY, STANDING_QUEUE_TIMEOUT,
@@ -45,6 +46,14 @@ impl Applicant {
             is_sparse: false,
             permit: None,
         }
+    }
+
+    /// A listed commit that has to wait by itself.
+    pub fn of(commit: &PlainCommit, arrived: Uptime) -> Self {
+        let Caller { origin, id, waited_millis, permit } = commit.caller;
+        let request = DataRequest::Commit(commit.transaction.clone()).into();
+        let call = Call { waited_millis, ..Call::new(id, request) };
+        Self { permit, ..Self::new(origin, call, arrived) }
     }
 
     pub fn caller(&self) -> Caller {
@@ -106,7 +115,7 @@ impl Queueable for Queued {
     }
 
     fn calls(&self) -> usize {
-        if let Self::Reads(list) = self { list.reads.len() } else { 1 }
+        if let Self::Reads(list) = self { list.calls.len() } else { 1 }
     }
 
     fn is_repeat(&self) -> bool {
@@ -116,7 +125,7 @@ impl Queueable for Queued {
     fn refuse(&self, reason: Overload, refusals: &mut Refusals) {
         match self {
             Self::Call(applicant) => applicant.refuse(reason, refusals),
-            Self::Reads(list) => refusals.extend(list.reads.iter().map(|it| (it.caller(), reason))),
+            Self::Reads(list) => refusals.extend(list.calls.iter().map(|it| (it.caller(), reason))),
         }
     }
 }

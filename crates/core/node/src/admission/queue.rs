@@ -4,9 +4,9 @@
 //! all of them. Calls start new work, so a turn takes only some. Each [`Class`] of call has a lane,
 //! and lanes that have a backlog get equal shares of the turn, so no class can starve another.
 
-use std::{mem, time::Duration};
+use std::{mem, num::NonZeroU32, time::Duration};
 
-use tally_txn::Caller;
+use tally_range::PlainCommit;
 use tally_types::{DataRequest, Overload, Request, Uptime};
 
 pub(crate) use super::lane::{Applicant, Queued};
@@ -124,11 +124,30 @@ impl AdmissionQueue {
 
     /// The same for a list of reads.
     pub fn offer_reads(&mut self, now: Uptime, list: ReadList) -> Option<ReadList> {
-        if self.admit(Class::Read, list.reads.len()) {
+        if self.admit(Class::Read, list.calls.len()) {
             return Some(list);
         }
         self.lanes[Class::Read as usize].push(now, Queued::Reads(list), &mut self.refusals);
         None
+    }
+
+    /// As [`Self::offer`] for each of `commits`. It leaves those that are to be served at once, with their permits.
+    pub fn offer_commits(&mut self, now: Uptime, commits: &mut Vec<PlainCommit>, arrived: Uptime) {
+        commits.retain_mut(|commit| {
+            let Some((permit, is_sparse)) = self.bulkheads.try_enter(now, commit) else {
+                let passed = self.offer(now, Applicant::of(commit, arrived));
+                assert!(passed.is_none(), "a commit meets the same bulkheads in a list as alone");
+                return false;
+            };
+            commit.caller.permit = Some(permit);
+            let class = if is_sparse { Class::SparseWrite } else { Class::Write };
+            let is_admitted = self.admit(class, 1);
+            if !is_admitted {
+                let call = Queued::Call(Applicant { is_sparse, ..Applicant::of(commit, arrived) });
+                self.lanes[class as usize].push(now, call, &mut self.refusals);
+            }
+            is_admitted
+        });
     }
 
     /// Takes room in this turn for a call that has just arrived, unless that call must wait.
@@ -154,8 +173,8 @@ impl AdmissionQueue {
 
     /// Notes that a call has been answered, with an outcome or else with a rejection.
     #[inline]
-    pub fn answered(&mut self, caller: Caller, has_outcome: bool) {
-        self.bulkheads.leave(caller, has_outcome);
+    pub fn answered(&mut self, permit: Option<NonZeroU32>, has_outcome: bool) {
+        self.bulkheads.leave(permit, has_outcome);
     }
 
     /// Sets the least round trip to the farthest peer, which is delay that no queue has caused.

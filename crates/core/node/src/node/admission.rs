@@ -36,7 +36,7 @@ pub(super) struct Admission {
     pub sessions: Sessions,
     /// The weight of the commits under way: counted at each tick, and raised for each commit
     /// admitted since.
-    open_commits: usize,
+    pub open_commits: usize,
     commit_quota: Quota,
     prepare_quota: Quota,
     busy_since: Option<Uptime>,
@@ -134,14 +134,14 @@ impl Node {
         let now = self.host.uptime;
         match request {
             Request::Data(DataRequest::Commit(it)) => {
-                self.check_room_for_writes()?;
+                self.check_room_for_writes(1)?;
                 if !self.admission.commit_quota.spend(&it.ops, now) {
                     return Err(Overload::WriteRate);
                 }
                 self.admission.open_commits += it.weight();
             }
             Request::Data(DataRequest::Write(_)) | Request::Range(RangeRequest::Restore(_)) => {
-                self.check_room_for_writes()?;
+                self.check_room_for_writes(1)?;
             }
             Request::Protocol(ProtocolRequest::Prepare { ranked, .. }) => {
                 if self.is_saturated() {
@@ -188,11 +188,12 @@ impl Node {
         self.admission.busy_since.is_some_and(|since| self.host.uptime - since > SATURATED_AFTER)
     }
 
-    /// New work is refused first. Prepares and decisions finish work that was already admitted.
-    fn check_room_for_writes(&self) -> Result<(), Overload> {
-        if self.admission.open_commits >= self.config.limits.open_commits {
+    /// Whether this many more writes may begin, of which all but the last weigh one. New work is refused first.
+    /// Prepares and decisions finish work that was already admitted.
+    pub(super) fn check_room_for_writes(&self, count: usize) -> Result<(), Overload> {
+        if self.admission.open_commits + count > self.config.limits.open_commits {
             Err(Overload::OpenCommits)
-        } else if self.calls.commit_wait.len() >= MAX_IN_COMMIT_WAIT {
+        } else if self.calls.in_commit_wait() >= MAX_IN_COMMIT_WAIT {
             Err(Overload::CommitWait)
         } else if self.is_backlog_over(BACKLOG_STOPS_COMMITS) {
             Err(Overload::EngineBacklog)

@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tally_range::{Replica, Work, timing};
+use tally_range::{Answers, Replica, Work, timing};
 use tally_txn::{Caller, Origin, Referral, Reveals};
 use tally_types::{
     Call, DataRequest, Forward, History, Interval, Outcome, Overload, RangeId, RangeRequest,
@@ -43,7 +43,10 @@ struct DataCall {
 /// Calls and replies that are in the node's own hands.
 #[derive(Debug)]
 pub(super) struct Calls {
-    pub commit_wait: CommitWait<(Origin, Reply)>,
+    commit_wait: CommitWait<(Origin, Reply)>,
+    /// The lists that have answers in commit wait, each by the first that may leave, and how many those answers are.
+    pub waiting_lists: CommitWait<Answers>,
+    pub listed_in_commit_wait: usize,
     /// The sum of [`sheddable_bytes`] over the replies in commit wait.
     bytes_in_commit_wait: usize,
     /// The reads whose timestamps are ahead of the clock, or of the safe time that they need.
@@ -55,12 +58,25 @@ impl Calls {
     pub fn new() -> Self {
         let (bytes_in_commit_wait, postponed, postponements) = Default::default();
         let commit_wait = CommitWait::new();
-        Self { commit_wait, bytes_in_commit_wait, postponed, postponements }
+        Self {
+            commit_wait,
+            waiting_lists: CommitWait::new(),
+            listed_in_commit_wait: 0,
+            bytes_in_commit_wait,
+            postponed,
+            postponements,
+        }
+    }
+
+    /// How many replies are in commit wait.
+    pub fn in_commit_wait(&self) -> usize {
+        self.commit_wait.len() + self.listed_in_commit_wait
     }
 
     pub fn next_due(&self, clock: Option<Interval>, now: Uptime) -> Option<Uptime> {
+        let waits = [self.commit_wait.next_in(clock), self.waiting_lists.next_in(clock)];
         let commit_wait =
-            self.commit_wait.next_in(clock).map(|wait| now + wait.max(COMMIT_WAIT_GRANULARITY));
+            waits.into_iter().flatten().min().map(|wait| now + wait.max(COMMIT_WAIT_GRANULARITY));
         commit_wait.into_iter().chain(self.postponed.keys().next().map(|(due, _)| *due)).min()
     }
 }
@@ -275,6 +291,7 @@ impl Node {
             self.calls.bytes_in_commit_wait -= sheddable_bytes(&reply);
             self.end_commit_wait(origin, reply);
         }
+        self.release_lists();
         self.stopwatch.release(now, self.monitor.believed());
     }
 
@@ -298,7 +315,7 @@ impl Node {
             Err(Rejection::Overloaded(reason)) => self.outbox.overloads.count(reason),
             _ => {}
         }
-        self.admission.queue.answered(caller, result.is_ok());
+        self.admission.queue.answered(caller.permit, result.is_ok());
         let (mut reply, clock) = (Reply { id: caller.id, result }, self.monitor.believed());
         let bytes = sheddable_bytes(&reply);
         if bytes > 0 && must_wait(reveals, clock) {

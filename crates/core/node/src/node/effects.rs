@@ -85,7 +85,7 @@ impl Node {
     fn take_effect(&mut self, effect: RangeEffect) {
         match effect {
             RangeEffect::Tenure(tenure, effect) => self.carry_out(tenure, effect),
-            RangeEffect::Rows(_, rows) => self.reply_with_rows(rows),
+            RangeEffect::Answers(_, answers) => self.reply_with_list(answers),
             RangeEffect::Reply(_, caller, result) => self.reply(caller, result, Reveals::NOTHING),
             RangeEffect::Refer(range, caller, referral) => self.refer(caller, referral, range),
         }

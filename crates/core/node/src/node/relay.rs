@@ -5,7 +5,7 @@
 //! goes wrong, the caller is told, and goes to the leaseholder directly.
 //!
 //! Most parcels are filled by the sessions' threads, by a [`SortingPlan`] that says who leads each range.
-//! The leaseholder sorts their strong reads into lists, and admits their calls as it does its own clients'.
+//! The leaseholder sorts their strong reads and plain commits into lists, and admits their calls as it does its own clients'.
 //! Rows and records come back [packed](PackedReplies), and the relay changes only their ids.
 //!
 //! The relay goes by what its own replica knows, so a change of leader is nothing that callers need
@@ -29,7 +29,7 @@ use tally_types::{
 
 use super::Node;
 use crate::{
-    CallSorter, OpenParcel, ReadList, SortingPlan,
+    CallSorter, OpenParcel, SortingPlan,
     admission::queue::Applicant,
     net::{
         outbox::Outbox,
@@ -71,7 +71,7 @@ pub(super) struct Relay {
     neighbours: Map<NodeId, Neighbour>,
     /// The parcels taken from each incarnation of each relay.
     taken: Map<(NodeId, u64), ReplayWindow>,
-    /// For the strong reads in those. It has the plan that the driver was last given.
+    /// For the strong reads and plain commits in those. It has the plan that the driver was last given.
     sorter: CallSorter,
     /// Whether to see if that plan is still right.
     is_plan_due: bool,
@@ -159,11 +159,6 @@ impl Relay {
         Some(plan)
     }
 
-    /// Takes the strong reads in this turn's parcels, as one list for each range.
-    pub fn take_reads(&mut self) -> Vec<ReadList> {
-        self.sorter.take_lists()
-    }
-
     fn forward(&mut self, caller: Caller, request: Request, to: NodeId, forward: Forward) {
         let Caller { origin, id, waited_millis, .. } = caller;
         let sender = Sender { origin, id, guess: None };
@@ -211,11 +206,22 @@ impl Node {
             } else if call.forward != Forward::No || !matches!(call.request, Request::Data(_)) {
                 self.take_call(Caller::of(origin, &call), call);
             } else if self.relay.sorter.try_list(origin, &mut call, now) {
-                reached("relayed read listed");
+                reached(if call.request.may_write() {
+                    "relayed commit listed"
+                } else {
+                    "relayed read listed"
+                });
             } else {
                 self.serve_or_queue(Applicant::new(origin, call, now));
             }
         }
+    }
+
+    /// Takes what was listed of this turn's parcels.
+    pub(super) fn take_relayed_lists(&mut self) {
+        let (commits, reads) = self.relay.sorter.take_lists();
+        commits.into_iter().for_each(|list| self.take_commits(list));
+        reads.into_iter().for_each(|list| self.take_reads(list));
     }
 
     /// Takes a reply in a frame. A relayed one has already been through commit wait, at the leaseholder.

@@ -71,7 +71,7 @@ impl Node {
             leases: led().count(),
             moving: led().filter(|range| moves(range)).count(),
             waiting: self.admission.queue.waiting(),
-            in_commit_wait: self.calls.commit_wait.len(),
+            in_commit_wait: self.calls.in_commit_wait(),
             safe_time_lag: now
                 .interval
                 .zip(oldest_safe)

@@ -97,6 +97,11 @@ impl Layout {
         is_inside.then_some((index, range))
     }
 
+    /// The span of the range at this place in the order.
+    pub(crate) fn span(&self, place: usize) -> &Span {
+        &self.ranges[place].span
+    }
+
     pub(crate) fn overlapping<'a>(
         &'a self,
         other: &'a Descriptor,

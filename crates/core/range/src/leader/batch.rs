@@ -24,31 +24,19 @@ use tally_types::{
 };
 
 use super::{Leader, LeaderContext, Phase};
-use crate::{Host, RowAnswers, StrongRead, read_lists::AnswerSorter};
+use crate::{
+    Answers, Host, PlainCommit, RangeState, StrongRead, answers::AnswerSorter,
+    call_lists::CallLists,
+};
 
 /// Backpressure: once this many inputs wait for a lent tenure, the node waits for the tenure too.
 const MAX_WAITING_INPUTS: usize = 4096;
-
-/// Lists of strong reads whose leader has been confirmed. They are inputs like any other.
-#[derive(Default)]
-struct ReadLists {
-    lists: Vec<Vec<StrongRead>>,
-    /// The reads in all lists.
-    count: usize,
-}
-
-impl ReadLists {
-    fn push(&mut self, list: Vec<StrongRead>) {
-        self.count += list.len();
-        self.lists.push(list);
-    }
-}
 
 /// A tenure with its queued inputs, and the proof that its lease covers a reading of the clock that
 /// was taken after they arrived.
 struct Loan {
     tenure: Box<Tenure>,
-    reads: ReadLists,
+    lists: CallLists,
     answers: AnswerSorter,
     uptime: Uptime,
     clock: Interval,
@@ -89,7 +77,7 @@ impl Batch {
     /// Runs them, unless the batch has been cancelled. `records` must be the filter of the node's engine.
     pub fn run(&mut self, records: &dyn RecordFilter) {
         let mut loan = self.loan.lock();
-        let Some(Loan { tenure, reads, answers, uptime, clock, lease_end, timestamps, has_run }) =
+        let Some(Loan { tenure, lists, answers, uptime, clock, lease_end, timestamps, has_run }) =
             &mut *loan
         else {
             return;
@@ -98,12 +86,14 @@ impl Batch {
         assert!(!mem::replace(has_run, true), "a batch runs once");
         assert!(clock.latest < lease_end || planted(Bug::ServePastLease), "the lease has ended");
         let guard = &mut LeaseGuard { uptime, clock, lease_end, timestamps };
+        let mut lists = mem::take(lists);
+        lists.take_commits().for_each(|commit| tenure.enqueue(commit));
         tenure.run(guard, records);
-        let ReadLists { lists, count } = mem::take(reads);
-        for list in lists {
+        let count = lists.count();
+        for list in lists.reads {
             tenure.serve_reads(guard, &list, |read| (read.caller(), &read.key));
         }
-        for (index, effect) in tenure.take_effects_if(RowAnswers::takes) {
+        for (index, effect) in tenure.take_effects_if(Answers::takes) {
             answers.add(index, &effect, count);
         }
     }
@@ -137,10 +127,10 @@ pub struct RunningTenure {
     whereabouts: Whereabouts,
     /// The inputs that have come since it was lent.
     waiting: Vec<TenureInput>,
-    /// The reads for its next batch.
-    reads: ReadLists,
+    /// The lists of calls for its next batch.
+    lists: CallLists,
     /// The answers from its last batch, each list with the index that must commit first.
-    rows: Vec<(u64, RowAnswers)>,
+    answers: Vec<(u64, Answers)>,
     /// The uptime of the last reading of the clock at which it was let act.
     acted_at: Uptime,
     pub(crate) missed: Missed,
@@ -148,9 +138,9 @@ pub struct RunningTenure {
 
 impl RunningTenure {
     pub(super) fn new(tenure: Tenure) -> Self {
-        let (waiting, reads, rows, acted_at, missed) = Default::default();
+        let (waiting, lists, answers, acted_at, missed) = Default::default();
         let whereabouts = Whereabouts::Home(Box::new(tenure));
-        Self { whereabouts, waiting, reads, rows, acted_at, missed }
+        Self { whereabouts, waiting, lists, answers, acted_at, missed }
     }
 
     /// See [`Tenure::served`].
@@ -175,7 +165,7 @@ impl RunningTenure {
 
     /// How many inputs wait for it to come home.
     pub fn waiting(&self) -> usize {
-        self.gauge(|_| 0, |_| self.waiting.len() + self.reads.count)
+        self.gauge(|_| 0, |_| self.waiting.len() + self.lists.count())
     }
 
     /// Whether it may have done work that is not yet in the log.
@@ -194,7 +184,7 @@ impl RunningTenure {
 
     /// Whether it is at home, with inputs to run.
     pub(crate) fn is_runnable(&self) -> bool {
-        self.gauge(|tenure| tenure.queued() + self.reads.count > 0, |_| false)
+        self.gauge(|tenure| tenure.queued() + self.lists.count() > 0, |_| false)
     }
 
     #[inline]
@@ -226,20 +216,18 @@ impl RunningTenure {
     /// Has the node dispatch the queued calls afresh. The tenure must be at home.
     pub(super) fn withdraw_calls(&mut self, host: &mut Host) {
         host.out.retries.extend(self.get().withdraw_calls());
-        let reads = mem::take(&mut self.reads).lists.into_iter().flatten();
-        host.out.retries.extend(reads.map(StrongRead::into_call));
+        host.out.retries.extend(mem::take(&mut self.lists).into_calls());
     }
 
-    pub(super) fn take_rows(&mut self) -> impl Iterator<Item = (u64, RowAnswers)> {
-        self.rows.drain(..)
+    pub(super) fn take_answers(&mut self) -> impl Iterator<Item = (u64, Answers)> {
+        self.answers.drain(..)
     }
 
-    /// The log is `applied` up to this index.
-    fn lend(&mut self, range: RangeId, applied: u64, guard: LeaseGuard) -> Batch {
-        let reads = mem::take(&mut self.reads);
+    fn lend(&mut self, state: &RangeState, guard: LeaseGuard) -> Batch {
+        let (range, lists) = (state.descriptor.id, mem::take(&mut self.lists));
         let tenure = self.get_for(&guard);
         let batch =
-            Batch { range, inputs: tenure.queued() + reads.count, loan: SharedLoan::default() };
+            Batch { range, inputs: tenure.queued() + lists.count(), loan: SharedLoan::default() };
         let gauges = Gauges {
             served: tenure.served(),
             cached_rows: tenure.cached_rows(),
@@ -252,10 +240,10 @@ impl RunningTenure {
         };
         let LeaseGuard { uptime, clock, lease_end, timestamps } = guard;
         let timestamps = timestamps.clone();
-        let answers = AnswerSorter::new(applied, clock.earliest);
+        let answers = AnswerSorter::new(state.applied.index, state.covered(), clock.earliest);
         *batch.loan.lock() = Some(Loan {
             tenure,
-            reads,
+            lists,
             answers,
             uptime,
             clock,
@@ -269,7 +257,7 @@ impl RunningTenure {
     /// Brings the tenure home, and returns the highest timestamp at which its batch began a read.
     pub(super) fn bring_home(&mut self, range: RangeId, host: &mut Host) -> Timestamp {
         let Whereabouts::Lent(loan, _) = &self.whereabouts else { return Timestamp::ZERO };
-        let Loan { mut tenure, reads, answers, has_run, .. } =
+        let Loan { mut tenure, lists, answers, has_run, .. } =
             loan.lock().take().expect("only this takes it");
         if has_run {
             // These were ahead of the clock.
@@ -278,9 +266,9 @@ impl RunningTenure {
             reached("batch cancelled");
         }
         tenure.enqueue_all(&mut self.waiting);
-        reads.lists.into_iter().for_each(|list| self.reads.push(list));
-        self.rows.extend(answers.into_lists());
-        if tenure.queued() + self.reads.count > 0 {
+        self.lists.put_back(lists);
+        self.answers.extend(answers.into_lists());
+        if tenure.queued() + self.lists.count() > 0 {
             host.out.runnable.push(range);
         }
         let read = tenure.take_highest_read();
@@ -314,7 +302,14 @@ impl Leader {
     /// The same for a list of strong reads.
     pub fn enqueue_reads(&mut self, reads: Vec<StrongRead>, host: &mut Host) {
         let Phase::Serving(id, running) = &mut self.phase else { panic!("no tenure is running") };
-        running.reads.push(reads);
+        running.lists.add_reads(reads);
+        host.out.runnable.push(id.range);
+    }
+
+    /// The same for a list of commits.
+    pub fn enqueue_commits(&mut self, commits: Vec<PlainCommit>, host: &mut Host) {
+        let Phase::Serving(id, running) = &mut self.phase else { panic!("no tenure is running") };
+        running.lists.add_commits(commits);
         host.out.runnable.push(id.range);
     }
 
@@ -336,7 +331,7 @@ impl Leader {
             return None;
         };
         running.get().note_written(written);
-        Some(running.lend(self.range, ctx.state.applied.index, guard))
+        Some(running.lend(ctx.state, guard))
     }
 
     /// Takes the tenure back from a batch that has run, unless it has been taken back already.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::{RngExt, rngs::SmallRng};
 use tally_types::{DataRequest, Key, Load, Span, Transaction, Uptime};
 
-use crate::StrongRead;
+use crate::{PlainCommit, StrongRead};
 
 const MIN_WINDOW: Duration = Duration::from_secs(1);
 const MAX_SAMPLES: usize = 256;
@@ -52,19 +52,33 @@ impl Traffic {
             | DataRequest::HistoryAfter { key, .. } => self.count(key, 1, rng),
             DataRequest::Scan { span, .. } => self.note_write(&span.start.key, rng),
             DataRequest::Write(op) => self.note_write(&op.key, rng),
-            DataRequest::Commit(transaction) => {
-                let (before, next_sample) = (self.units, self.next_sample);
-                let local = transaction.ops.iter().filter(|op| span.contains_key(&op.key));
-                local.for_each(|op| self.note_write(&op.key, rng));
-                // Coordinating is work too, even if all the rows are elsewhere.
-                if self.units == before {
-                    self.note_write(&transaction.id, rng);
-                }
-                if self.next_sample != next_sample {
-                    self.note_payer(transaction);
-                }
-            }
+            DataRequest::Commit(transaction) => self.note_commit(transaction, span, rng),
             DataRequest::Find(_) => {}
+        }
+    }
+
+    fn note_commit(&mut self, transaction: &Transaction, span: &Span, rng: &mut SmallRng) {
+        let (before, next_sample) = (self.units, self.next_sample);
+        let local = transaction.ops.iter().filter(|op| span.contains_key(&op.key));
+        local.for_each(|op| self.note_write(&op.key, rng));
+        // Coordinating is work too, even if all the rows are elsewhere.
+        if self.units == before {
+            self.note_write(&transaction.id, rng);
+        }
+        if self.next_sample != next_sample {
+            self.note_payer(transaction);
+        }
+    }
+
+    /// It fetches only the transactions that it samples.
+    pub fn note_commits(&mut self, commits: &[PlainCommit], span: &Span, rng: &mut SmallRng) {
+        for commit in commits {
+            let units = WRITE_COST * u64::from(commit.local_rows.max(1));
+            if self.next_sample < self.units + units {
+                self.note_commit(&commit.transaction, span, rng);
+            } else {
+                self.units += units;
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! Deciding who answers a call: the tenure, the engine, another node, or nobody yet.
 
-use std::sync::Arc;
+use std::{mem, sync::Arc};
 
 use tally_storage::Answer;
 use tally_txn::{Caller, LeaseGuard, Referral, RequestTag, Tenure, TenureInput};
@@ -11,7 +11,7 @@ use tally_types::{
 
 use super::{Hindrance, Replica, Work};
 use crate::{
-    Batch, Command, Host, LaneChange, RangeState, TenureId,
+    Batch, Command, Host, LaneChange, PlainCommit, RangeState, TenureId,
     leader::{AdminGoal, AdminRequest, Leader},
     timing::{LEADER_SUSPICION_TIMEOUT, LEASE_WAIT_TIMEOUT, PROBE_WAIT_TIMEOUT},
 };
@@ -51,6 +51,17 @@ impl Replica {
         }
         let leader = self.leader.as_mut().expect("it holds the lease");
         leader.enqueue(TenureInput::Data(caller, request), host);
+    }
+
+    /// As [`Self::serve_data`] for each of `commits`, which must all be for this range to coordinate. Takes them
+    /// and returns true, unless they might have to be refused or sent elsewhere. It leaves no events.
+    pub fn try_commits(&mut self, commits: &mut Vec<PlainCommit>, host: &mut Host) -> bool {
+        let may_serve =
+            [Work::Client, Work::Write].iter().all(|it| self.may_serve(*it, host).is_ok());
+        let Some(leader) = self.leader.as_mut().filter(|_| may_serve) else { return false };
+        leader.traffic.note_commits(commits, &self.state.descriptor.span, &mut host.rng);
+        leader.enqueue_commits(mem::take(commits), host);
+        true
     }
 
     /// Whether a request is for the checksum of a shut range, which a restore compares before it

@@ -1,10 +1,13 @@
 use std::{collections::VecDeque, iter, ops::Range, time::Duration};
 
 use tally_range::StrongRead;
-use tally_txn::Origin;
-use tally_types::{Action, Call, CallId, Expect, Key, Map, Op, RangeId, Transaction, Value, When};
+use tally_txn::{Caller, Origin};
+use tally_types::{
+    Action, Call, CallId, Expect, Key, Map, Op, RangeId, Span, Transaction, Value, When,
+};
 
 use super::{super::limits::*, *};
+use crate::sorting::describe;
 
 const TURN: u64 = MAX_WEIGHT_PER_TURN as u64;
 const ACCOUNT: u64 = MAX_COMMITS_PER_ACCOUNT as u64;
@@ -80,7 +83,7 @@ impl Rig {
             let list = ReadList {
                 range: RangeId::FIRST_DATA,
                 layout_version: 1,
-                reads,
+                calls: reads,
                 arrived: self.now,
             };
             if self.queue.offer_reads(self.now, list).is_some() {
@@ -89,8 +92,23 @@ impl Rig {
         }
     }
 
+    /// Offers commits as one list.
+    fn offer_listed(&mut self, numbers: Range<u64>, request: impl Fn(u64) -> Request) {
+        let listed = |number| {
+            let applicant = applicant(number, 1, request(number), self.now);
+            let Request::Data(DataRequest::Commit(it)) = &applicant.call.request else { panic!() };
+            describe(applicant.caller(), it.clone(), &Span::of_schemas())
+        };
+        let mut commits = Vec::from_iter(numbers.map(listed));
+        self.queue.offer_commits(self.now, &mut commits, self.now);
+        for PlainCommit { caller, .. } in commits {
+            self.taken.push(caller.id.0 >> 8);
+            self.callers.insert(caller.id.0 >> 8, caller);
+        }
+    }
+
     fn answer(&mut self, numbers: Range<u64>) {
-        numbers.for_each(|it| self.queue.answered(self.callers[&it], true));
+        numbers.for_each(|it| self.queue.answered(self.callers[&it].permit, true));
     }
 
     /// Ends the turn, and returns the calls that it took.
@@ -102,7 +120,7 @@ impl Rig {
                     self.taken.push(applicant.call.id.0 >> 8);
                     self.callers.insert(applicant.call.id.0 >> 8, applicant.caller());
                 }
-                Queued::Reads(list) => self.taken.extend(list.reads.iter().map(|it| it.id.0 >> 8)),
+                Queued::Reads(list) => self.taken.extend(list.calls.iter().map(|it| it.id.0 >> 8)),
             }
         }
         self.refused.extend(self.queue.take_refusals(self.now).iter().map(|(it, _)| it.id.0 >> 8));
@@ -125,6 +143,26 @@ fn a_turn_takes_the_oldest_calls_and_none_while_the_engine_is_behind() {
     assert!(rig.turn(Duration::ZERO, CLEAR).is_empty());
     assert!(rig.turn(Duration::ZERO, CLEAR).into_iter().eq(TURN..2 * TURN));
     assert_eq!(rig.queue.waiting(), MAX_WEIGHT_PER_TURN / 2);
+}
+
+#[test]
+fn commits_in_a_list_are_taken_queued_and_refused_just_as_single_ones_are() {
+    // Two in three crowd one account, whose commits are never answered.
+    let mixed = |it: u64| payment(if it.is_multiple_of(3) { 2 * it + 2 } else { 1 }, 2 * it + 3);
+    let [mut single, mut listed] = [(); 2].map(|()| Rig::new(CLEAR));
+    for (turn, pressure) in (0..40).zip([CLEAR, CLEAR, ENGINE, PARTICIPANTS].into_iter().cycle()) {
+        let numbers = turn * 3 * TURN / 2..(turn + 1) * 3 * TURN / 2;
+        single.offer(numbers.clone(), mixed);
+        listed.offer_listed(numbers, mixed);
+        let taken = [&mut single, &mut listed].map(|rig| {
+            let taken = rig.turn(QUEUE_TIMEOUT / 10, pressure);
+            taken.iter().filter(|it| it.is_multiple_of(3)).for_each(|it| rig.answer(*it..*it + 1));
+            taken
+        });
+        assert_eq!(taken[0], taken[1], "in turn {turn}");
+        assert_eq!(single.callers, listed.callers);
+    }
+    assert!(!single.refused.is_empty() && single.refused == listed.refused);
 }
 
 #[test]
@@ -278,7 +316,7 @@ fn serve_a_hot_payer(rig: &mut Rig, millis: usize, has_outcome: bool) -> usize {
     let (mut under_way, mut most) = (VecDeque::from(vec![Vec::new(); millis]), 0);
     for first in (0..100_000).step_by(200) {
         for number in under_way.pop_front().unwrap() {
-            rig.queue.answered(rig.callers[&number], has_outcome);
+            rig.queue.answered(rig.callers[&number].permit, has_outcome);
         }
         rig.offer(first..first + 200, |number| payment(1, 10 + number));
         under_way.push_back(rig.turn(Duration::from_millis(1), CLEAR));

@@ -1,4 +1,4 @@
-//! Strong reads that pass the node as lists. See `journal/sessions-and-lists.md`.
+//! Strong reads and plain commits that pass the node as lists. See `journal/sessions-and-lists.md`.
 
 use futures::future::{RemoteHandle, join_all};
 use tally_client::{AccountId, NewAccount};
@@ -46,6 +46,40 @@ fn a_lease_that_is_handed_on_while_its_tenure_is_lent_leaves_no_read_unanswered(
         assert!(scene.finish(join_all(reads)).iter().all(|it| *it == Some(Scene::FUNDS)));
         assert!(scene.time() - began < ms(500), "some read waited to be sent again");
         scene.machine(LEADER).keep_batches(false);
+        scene.verify();
+    }
+}
+
+#[test]
+fn a_commit_that_was_sorted_before_a_split_is_not_coordinated_by_the_wrong_half() {
+    let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 2), (BOB, 3)]);
+    scene.ask(async |client| client.open(NewAccount::new(AccountId(CAROL))).await);
+    scene.pay(BOB, CAROL, 3).result.unwrap();
+    scene.machine(LEADER).keep_layout();
+    scene.ask(async |client| client.raw.split(AccountId(CAROL)).await);
+    for left in (0..3).rev() {
+        scene.pay(CAROL, BOB, 1).result.unwrap();
+        assert_eq!((scene.balance(CAROL), scene.leaseholder(CAROL)), (left, Some(LEADER)));
+    }
+    scene.verify();
+}
+
+#[test]
+fn a_lease_that_is_handed_on_while_its_tenure_is_lent_leaves_no_commit_unanswered() {
+    for phase in 0..4 {
+        let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 2), (BOB, 3)]);
+        scene.run_for(ms(5000 + 25 * phase));
+        scene.machine(LEADER).keep_batches(true);
+        let (mut payments, began) = (Vec::new(), scene.time());
+        for _ in 0..10 {
+            payments.extend((0..3).map(|_| scene.begin_paying(ALICE, BOB, 1)));
+            scene.run_for(ms(1));
+        }
+        scene.hand_lease(ALICE, NodeId(4));
+        assert!(scene.finish(join_all(payments)).iter().all(|it| it.result.is_ok()));
+        assert!(scene.time() - began < ms(500), "some commit waited to be sent again");
+        scene.machine(LEADER).keep_batches(false);
+        assert_eq!(scene.balance(ALICE), Scene::FUNDS - 30);
         scene.verify();
     }
 }
