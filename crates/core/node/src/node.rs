@@ -19,6 +19,7 @@ mod prefetch;
 mod relay;
 mod route_lookup;
 mod status;
+mod steps;
 
 use std::{mem, sync::Arc};
 
@@ -493,8 +494,13 @@ impl Node {
             .parcels
             .iter()
             .for_each(|it| self.open_parcel(from, frame.incarnation, is_for_us, it));
+        for steps in &frame.steps {
+            steps.prefetch();
+            steps.iter().for_each(|step| self.take_step(from, step));
+        }
         frame.packed_replies.iter().for_each(|it| self.take_packed_replies(from, it));
-        self.take_in_groups(&mut frame.replies, Self::prefetch_replies, |node, reply| {
+        let prefetch = |node: &Self, replies: &[_]| node.router.prefetch(replies);
+        self.take_in_groups(&mut frame.replies, prefetch, |node, reply| {
             node.take_reply(from, reply);
         });
         self.take_results();

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, mem};
 
 use tally_storage::LogPoint;
-use tally_txn::{Effect, Referral};
-use tally_types::{prefetch_spare, testhooks::reached};
+use tally_txn::{Caller, Effect, Origin, Referral};
+use tally_types::{StepKind, prefetch_spare, testhooks::reached};
 
 use crate::{Actions, RangeEffect};
 
@@ -77,6 +77,14 @@ fn interrupt(effects: Vec<RangeEffect>, out: &mut Actions) {
                 | Effect::Refer(caller, _),
             ) => (tenure.range, caller),
             RangeEffect::Tenure(..) => continue,
+            RangeEffect::Steps(tenure, steps) => {
+                for vote in steps.iter().filter(|step| step.kind == StepKind::Vote) {
+                    reached("reply lost its entry");
+                    let caller = Caller::new(Origin::Node(vote.coordinator), vote.id);
+                    out.refer(tenure.range, caller, Referral::Interrupted);
+                }
+                continue;
+            }
             RangeEffect::Answers(range, answers) => {
                 reached("reply lost its entry");
                 answers.callers().for_each(|it| out.refer(range, it, Referral::Interrupted));

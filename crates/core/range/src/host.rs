@@ -6,7 +6,7 @@ use rand::{RngExt, rngs::SmallRng};
 use tally_storage::{Log, LogWrite, Write};
 use tally_txn::{Caller, Effect, Referral, TimestampAllocator};
 use tally_types::{
-    Descriptor, Interval, NodeId, RangeId, Rejection, Request, Response, Span, Suitability,
+    Descriptor, Interval, NodeId, RangeId, Rejection, Request, Response, Span, Steps, Suitability,
     Timestamp, TimestampLane, Uptime, limits::Sizes,
 };
 
@@ -251,6 +251,8 @@ pub enum RangeEffect {
     Tenure(TenureId, Effect),
     /// Many of a tenure's replies at once.
     Answers(RangeId, Answers),
+    /// Many of a tenure's prepares, votes and decisions at once.
+    Steps(TenureId, Steps),
     /// The replica's own reply to a call. It reveals no write, so it needs no commit wait.
     Reply(RangeId, Caller, Result<Response, Rejection>),
     /// The replica's own referral: a reply to which the node adds the routes that it knows.

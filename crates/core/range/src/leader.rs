@@ -36,7 +36,7 @@ use self::{
     ceiling::Ceiling, lease::Lease, merge::UndoneMerge, read_index::ReadIndex, traffic::Traffic,
 };
 use crate::{
-    Answers, Command, CommitRule, Event, Host, RangeEffect, RangeState, TenureId,
+    Command, CommitRule, Event, Host, RangeEffect, RangeState, TenureId,
     deferred::Deferred,
     group::Group,
     quorum::Electorate,
@@ -73,6 +73,7 @@ impl LeaderContext<'_> {
     }
 }
 
+#[expect(clippy::large_enum_variant, reason = "a leader has one, and is boxed itself")]
 enum Phase {
     /// No tenure is running. The next waits for a lease, and for the whole log to be applied.
     Closed,
@@ -340,7 +341,7 @@ impl Leader {
                     self.ceiling.forgo(running.bring_home(id.range, ctx.host));
                 }
                 running.withdraw_calls(ctx.host);
-                release_or_defer_lists(self.term, self.ceiling, id, running.take_answers(), ctx);
+                release_or_defer_lists(self.term, self.ceiling, id, &mut running, ctx);
                 let (effects, high) = running.into_inner().end();
                 release_or_defer(self.term, self.ceiling, id, effects.into_iter(), ctx);
                 Some(high)
@@ -429,7 +430,7 @@ impl Leader {
         if let Phase::Serving(id, running) = &mut self.phase
             && !running.is_lent()
         {
-            release_or_defer_lists(self.term, self.ceiling, *id, running.take_answers(), ctx);
+            release_or_defer_lists(self.term, self.ceiling, *id, running, ctx);
             release_or_defer(self.term, self.ceiling, *id, running.get().take_effects(), ctx);
         }
     }
@@ -463,10 +464,13 @@ fn release_or_defer_lists(
     term: u64,
     ceiling: Ceiling,
     id: TenureId,
-    lists: impl Iterator<Item = (u64, Answers)>,
+    running: &mut RunningTenure,
     ctx: &mut LeaderContext,
 ) {
-    for (index, list) in lists {
+    for (index, steps) in running.take_steps() {
+        ctx.once_applied(LogPoint { index, term }, RangeEffect::Steps(id, steps));
+    }
+    for (index, list) in running.take_answers() {
         let index = index.max(ceiling.awaited_by_read(list.highest_read(), ctx.state.covered()));
         ctx.once_applied(LogPoint { index, term }, RangeEffect::Answers(id.range, list));
     }

@@ -133,6 +133,7 @@ mod safe_time;
 mod saves;
 mod stall;
 mod state;
+mod steps;
 mod store_table;
 pub mod timing;
 mod transition;

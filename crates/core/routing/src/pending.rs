@@ -109,6 +109,40 @@ pub(crate) struct Pending<T> {
 }
 
 impl<T> Pending<T> {
+    #[inline]
+    pub fn new(request: Request, owner: Owner<T>, deadline: Uptime, only: Option<NodeId>) -> Self {
+        Self {
+            request,
+            owner,
+            deadline,
+            only,
+            state: RequestState::Sleeping,
+            copies: 0,
+            followers_asked: Vec::new(),
+            first_sent: Uptime::ZERO,
+            held_since: Uptime::ZERO,
+            relayed: false,
+            via: None,
+            doubts: Doubts::default(),
+            follows_doubt: false,
+            clock_uncertain: false,
+            was_contended: false,
+        }
+    }
+
+    /// Counts another copy.
+    #[inline]
+    pub fn note_sent(&mut self, now: Uptime) {
+        if self.copies == 0 {
+            self.first_sent = now;
+        }
+        if !self.doubts.any() {
+            self.held_since = now;
+        }
+        self.copies += 1;
+        self.doubts.note_sent(self.copies);
+    }
+
     pub fn is_probe(&self) -> bool {
         matches!(self.owner, Owner::Probe(_))
     }

@@ -1,5 +1,6 @@
 //! The router: the life of a request, from submission to result.
 
+mod first_copies;
 mod next_hop;
 mod probing;
 mod silence;
@@ -18,12 +19,12 @@ use tally_types::{
     Route, Serial, Uptime, prefetch_requests,
 };
 
-use self::next_hop::NextHop;
+use self::{first_copies::FirstCopies, next_hop::NextHop};
 use crate::{
     Relays, Routes,
     backoff::backoff,
     peers::Peers,
-    pending::{Doubts, Owner, Pending, RESEND_AFTER, RequestState},
+    pending::{Owner, Pending, RESEND_AFTER, RequestState},
     search::{RouteVersion, Search, SearchTarget},
     table::Table,
 };
@@ -77,7 +78,8 @@ pub struct Router<T> {
     routes: Routes,
     peers: Peers,
     pending: Table<Serial, Pending<T>>,
-    /// How many of the pending requests are callers'.
+    first_copies: FirstCopies<T>,
+    /// How many of all those requests are callers'.
     submitted: usize,
     /// Nothing pending expires, or needs sending again, before this.
     sweep_at: Uptime,
@@ -116,6 +118,7 @@ impl<T> Router<T> {
             routes: Routes::new(),
             peers: Peers::default(),
             pending: Table::new(),
+            first_copies: FirstCopies::new(),
             submitted: 0,
             sweep_at: Uptime::MAX,
             write_time: Duration::ZERO,
@@ -201,6 +204,9 @@ impl<T> Router<T> {
             self.heard(now, from);
         }
         let serial = reply.id.serial();
+        if !self.first_copies.is_empty() {
+            self.decode_first_copy(serial);
+        }
         match reply.result {
             // An answer is good whichever copy earned it, and however late.
             Ok(mut response) => {
@@ -303,6 +309,7 @@ impl<T> Router<T> {
     /// Runs the timers. Call it every 10 ms or so.
     pub fn tick(&mut self, now: Uptime) {
         self.spread_news(now);
+        self.decode_old_first_copies(now);
         let findings = self.peers.tick(now);
         findings.newly_suspected.into_iter().for_each(|node| self.suspect(now, node));
         findings.to_ping.into_iter().for_each(|node| self.ping(node));
@@ -361,24 +368,7 @@ impl<T> Router<T> {
     ) -> Serial {
         let serial = self.next_serial();
         self.sweep_at = self.sweep_at.min(deadline);
-        let pending = Pending {
-            request,
-            owner,
-            deadline,
-            only,
-            state: RequestState::Sleeping,
-            copies: 0,
-            followers_asked: Vec::new(),
-            first_sent: Uptime::ZERO,
-            held_since: Uptime::ZERO,
-            relayed: false,
-            via: None,
-            doubts: Doubts::default(),
-            follows_doubt: false,
-            clock_uncertain: false,
-            was_contended: false,
-        };
-        self.pending.insert(serial, pending);
+        self.pending.insert(serial, Pending::new(request, owner, deadline, only));
         serial
     }
 
@@ -421,14 +411,7 @@ impl<T> Router<T> {
         version: Option<RouteVersion>,
     ) {
         let Some(pending) = self.pending.get_mut(&serial) else { return };
-        if pending.copies == 0 {
-            pending.first_sent = now;
-        }
-        if !pending.doubts.any() {
-            pending.held_since = now;
-        }
-        pending.copies += 1;
-        pending.doubts.note_sent(pending.copies);
+        pending.note_sent(now);
         pending.via = self.peers.detour(node);
         pending.relayed = forward != Forward::No && pending.via.is_none();
         let (first_hop, forward) =
@@ -565,6 +548,7 @@ impl<T> Router<T> {
 
     /// Takes back the requests with `node` that pass `test`, and tries them again.
     fn recall(&mut self, now: Uptime, node: NodeId, test: impl Fn(&Pending<T>) -> bool) {
+        self.decode_first_copies_with(node);
         let owed = self
             .select(|p| matches!(p.state, RequestState::Sent { to, .. } if to == node) && test(p));
         owed.into_iter().for_each(|serial| self.unanswered(now, serial));

@@ -49,10 +49,16 @@ impl Caller {
         matches!(self.origin, Origin::Client(_)) || self.id.in_parcel().is_some()
     }
 
-    /// Whether the call is the own of one of these nodes. A call that a node only relays has a tag.
+    /// The node whose own call it is, if it is any node's. A call that a node only relays has a tag.
+    pub fn own_node(self) -> Option<NodeId> {
+        let Origin::Node(node) = self.origin else { return None };
+        (self.id.tag() == 0).then_some(node)
+    }
+
+    /// Whether the call is the own of one of these nodes.
     pub fn is_one_of(self, nodes: &[NodeId]) -> bool {
         let mut nodes = nodes.iter().take(limit(Limit::CellVoters, usize::MAX));
-        self.id.tag() == 0 && nodes.any(|node| self.origin == Origin::Node(*node))
+        self.own_node().is_some_and(|own| nodes.any(|node| *node == own))
     }
 }
 
@@ -78,6 +84,18 @@ impl Reveals {
 /// Names a request that a tenure sent. The tag comes back with the answer.
 #[derive(Debug)]
 pub struct RequestTag(usize);
+
+impl RequestTag {
+    /// The tag, as the id of a [`Step`](tally_types::Step).
+    pub fn into_id(self) -> CallId {
+        CallId(self.0 as u64)
+    }
+
+    /// The reverse of [`Self::into_id`].
+    pub fn from_id(id: CallId) -> Self {
+        Self(id.0 as usize)
+    }
+}
 
 /// Why a tenure sent a request.
 #[derive(Debug)]

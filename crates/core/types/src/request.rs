@@ -299,7 +299,7 @@ impl Request {
 
     /// Whether it tells how an attempt ended. That is the one request which has no answer.
     pub fn is_decision(&self) -> bool {
-        matches!(self, Self::Protocol(ProtocolRequest::Resolve { .. }))
+        matches!(self, Self::Protocol(request) if request.is_decision())
     }
 
     /// Whether it asks a range to describe itself, which is how routes and leaders are found.
@@ -398,6 +398,11 @@ impl RangeRequest {
 }
 
 impl ProtocolRequest {
+    /// See [`Request::is_decision`].
+    pub fn is_decision(&self) -> bool {
+        matches!(self, Self::Resolve { .. })
+    }
+
     fn key(&self) -> &Key {
         match self {
             Self::Prepare { ranked, .. } => &ranked.op.key,

@@ -9,7 +9,7 @@ use tally_storage::LogPoint;
 use tally_storage::SnapshotPart;
 use tally_types::{
     Call, Descriptor, Interval, NodeId, Overload, OverloadCounts, PackedReplies, Reply, Request,
-    Route, Timestamp,
+    Route, StepKind, Steps, Timestamp,
 };
 
 use crate::{
@@ -43,6 +43,8 @@ pub struct Frame {
     pub(crate) snapshots: Vec<(u64, SnapshotStep)>,
     pub(crate) calls: Vec<Call>,
     pub(crate) replies: Vec<Reply>,
+    /// Most of the prepares, votes and decisions that are the two nodes' own.
+    pub(crate) steps: Vec<Steps>,
     /// Calls that the sender relays.
     pub(crate) parcels: Vec<Parcel>,
     /// Most of the replies to calls that the receiver relays.
@@ -74,6 +76,7 @@ impl Frame {
             snapshots,
             calls,
             replies,
+            steps: Vec::new(),
             parcels: Vec::new(),
             packed_replies: Vec::new(),
             fragment: None,
@@ -143,6 +146,7 @@ impl Frame {
             snapshots.len(),
             calls.len(),
             replies.len(),
+            self.steps.len(),
             self.parcels.len(),
             self.packed_replies.len(),
         ];
@@ -195,15 +199,18 @@ impl Frame {
         (&self.raft, &self.calls, &self.replies)
     }
 
-    /// The calls that it relays, likewise.
-    pub fn relayed_calls(&self) -> Vec<Call> {
-        self.parcels.iter().flat_map(Parcel::calls).collect()
+    /// The calls in its parcels and among its steps, likewise.
+    pub fn packed_calls(&self) -> Vec<Call> {
+        let steps = self.steps.iter().flat_map(Steps::iter).filter(|it| it.kind != StepKind::Vote);
+        let own = steps.filter_map(|step| step.to_call().ok());
+        self.parcels.iter().flat_map(Parcel::calls).chain(own).collect()
     }
 
     /// Whether it answers something, and so shows that the sender also hears the receiver.
     pub(crate) fn has_answers(&self) -> bool {
         !self.heartbeat_responses.is_empty()
             || !self.packed_replies.is_empty()
+            || self.steps.iter().flat_map(Steps::iter).any(|step| step.kind == StepKind::Vote)
             || self.replies.iter().any(Reply::is_sign_of_life)
     }
 
@@ -217,6 +224,7 @@ impl Frame {
         let is_report = |call: &Call| matches!(call.request, Request::Report(_));
         !(self.raft.is_empty()
             && self.snapshots.is_empty()
+            && self.steps.is_empty()
             && self.parcels.is_empty()
             && self.calls.iter().all(is_report))
     }

@@ -8,13 +8,13 @@ use std::{collections::BTreeMap, time::Duration};
 use tally_range::{RaftBlock, RaftMessage};
 use tally_txn::{Caller, Origin};
 use tally_types::{
-    Call, Map, NodeId, Overload, OverloadCounts, PackedReplies, Reply, ReplyBatch, Uptime,
-    limits::Sizes, prefetch_spare,
+    Call, Map, NodeId, Overload, OverloadCounts, PackedReplies, Reply, ReplyBatch, Step, Steps,
+    Uptime, limits::Sizes, prefetch_spare,
 };
 
 use crate::{ClientId, Frame, net::pacing::Pacer};
 
-/// A frame's list of packed replies ends at about this size, so that the frame can be split.
+/// A frame's list of packed replies, or of steps, ends at about this size, so that the frame can be split.
 const PACKED_LIST_BYTES: usize = 32 << 10;
 
 /// What leaves in one send round.
@@ -57,6 +57,7 @@ struct Rooms {
     /// The bytes that a block of Raft messages has lately had.
     block_bytes: usize,
     calls: ListRoom,
+    steps: ListRoom,
     peers_replies: ListRoom,
     packed_replies: ListRoom,
 }
@@ -122,6 +123,15 @@ impl Outbox {
     pub fn call(&mut self, to: NodeId, call: Call) {
         let (frame, rooms) = self.frame_and_rooms(to);
         rooms.calls.push(&mut frame.calls, call);
+    }
+
+    #[inline]
+    pub fn step(&mut self, to: NodeId, step: Step) {
+        let (frame, rooms) = self.frame_and_rooms(to);
+        if frame.steps.last().is_none_or(|last| last.bytes() >= PACKED_LIST_BYTES) {
+            frame.steps.push(Steps::with_room(rooms.steps.0 * Steps::USUAL_BYTES));
+        }
+        frame.steps.last_mut().expect("there is one by now").push(step);
     }
 
     pub fn reply(&mut self, to: Origin, mut reply: Reply) {
@@ -217,6 +227,8 @@ impl Outbox {
         let largest = blocks.map(|block| block.size() * 5 / 4).max().unwrap_or(0);
         self.rooms.block_bytes = largest.max(self.rooms.block_bytes * 15 / 16);
         self.rooms.calls.learn(self.frames.values().map(|frame| frame.calls.len()));
+        let steps = self.frames.values().flat_map(|frame| &frame.steps);
+        self.rooms.steps.learn(steps.map(|it| it.bytes().div_ceil(Steps::USUAL_BYTES)));
         self.rooms.peers_replies.learn(self.frames.values().map(|frame| frame.replies.len()));
         let for_relays = self.frames.values().flat_map(|frame| &frame.packed_replies);
         let packed = self.replies.values().map(|(replies, _)| &replies.packed).chain(for_relays);

@@ -74,6 +74,7 @@ impl Splitter {
             snapshots,
             calls,
             replies,
+            steps,
             parcels,
             packed_replies,
             fragment,
@@ -87,6 +88,7 @@ impl Splitter {
         parts.add(snapshots, |frame| &mut frame.snapshots);
         parts.add(calls, |frame| &mut frame.calls);
         parts.add(replies, |frame| &mut frame.replies);
+        parts.add(steps, |frame| &mut frame.steps);
         parts.add(parcels, |frame| &mut frame.parcels);
         parts.add(packed_replies, |frame| &mut frame.packed_replies);
         parts.add(greeting, |frame| &mut frame.greeting);

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// How long a tenure's request to another range may take. It outlasts a failover there.
-const TENURE_REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const TENURE_REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Why the node sent a request.
 #[derive(Debug)]
@@ -30,7 +30,7 @@ pub(super) enum RequestPurpose {
     Probe,
     Merge(MergePurpose),
     /// A client asked for the route to this position.
-    RouteLookup(Caller, Position),
+    RouteLookup(Box<(Caller, Position)>),
     /// A page of all the routes.
     RoutePrefetch,
     /// A ping behind the entries that are catching this peer up.
@@ -76,19 +76,22 @@ impl Node {
         while !self.host.out.effects.is_empty() {
             let spare = mem::take(&mut self.effects.spare_effects);
             let mut effects = mem::replace(&mut self.host.out.effects, spare);
-            effects.drain(..).for_each(|effect| self.take_effect(effect));
+            for effect in effects.drain(..) {
+                match effect {
+                    RangeEffect::Tenure(tenure, effect) => self.carry_out(tenure, effect),
+                    RangeEffect::Answers(_, answers) => self.reply_with_list(answers),
+                    RangeEffect::Steps(tenure, steps) => self.send_steps(tenure, &steps),
+                    RangeEffect::Reply(_, caller, result) => {
+                        self.reply(caller, result, Reveals::NOTHING)
+                    }
+                    RangeEffect::Refer(range, caller, referral) => {
+                        self.refer(caller, referral, range)
+                    }
+                }
+            }
             self.effects.spare_effects = effects;
         }
         had_effects
-    }
-
-    fn take_effect(&mut self, effect: RangeEffect) {
-        match effect {
-            RangeEffect::Tenure(tenure, effect) => self.carry_out(tenure, effect),
-            RangeEffect::Answers(_, answers) => self.reply_with_list(answers),
-            RangeEffect::Reply(_, caller, result) => self.reply(caller, result, Reveals::NOTHING),
-            RangeEffect::Refer(range, caller, referral) => self.refer(caller, referral, range),
-        }
     }
 
     /// Does what replicas and the router have asked for, until they ask for no more.
@@ -205,9 +208,7 @@ impl Node {
             RequestPurpose::CatchUp(peer) => self.catch_up.give_up_on(peer),
             RequestPurpose::Archive(purpose) => self.archive(|it| it.hear(purpose, result)),
             RequestPurpose::RoutePrefetch => self.fetched_routes(),
-            RequestPurpose::RouteLookup(caller, position) => {
-                self.finish_route_lookup(caller, &position)
-            }
+            RequestPurpose::RouteLookup(asked) => self.finish_route_lookup(asked.0, &asked.1),
             RequestPurpose::DirectoryLeader(task) => self.directory_leader_heard(task, result),
             RequestPurpose::Report(strays) => self.report_answered(result, strays),
             RequestPurpose::Probe if result.is_ok() => {

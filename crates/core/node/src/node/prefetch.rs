@@ -1,7 +1,7 @@
 //! Taking calls and answers in groups, with their memory prefetched. This changes only the speed.
 
 use tally_txn::PREFETCH_GROUP;
-use tally_types::{Call, RangeId, Reply, prefetch, prefetch_requests};
+use tally_types::{Call, RangeId, prefetch, prefetch_requests};
 
 use super::Node;
 
@@ -35,10 +35,5 @@ impl Node {
         // Another thread decoded the calls, so even they are not in this core's cache.
         prefetch(calls);
         prefetch_requests(calls.iter().map(|call| &call.request));
-    }
-
-    pub(super) fn prefetch_replies(&self, replies: &[Reply]) {
-        prefetch(replies);
-        self.router.prefetch(replies);
     }
 }

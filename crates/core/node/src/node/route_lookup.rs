@@ -61,7 +61,7 @@ impl Node {
         if matches!(caller.origin, Origin::Client(_)) && self.router.pending() < MAX_PENDING {
             let has_route = self.router.routes().find(&position.key, position.at).is_some();
             let timeout = if has_route { CONFIRM_TIMEOUT } else { LOOKUP_TIMEOUT };
-            let purpose = RequestPurpose::RouteLookup(caller, position.clone());
+            let purpose = RequestPurpose::RouteLookup(Box::new((caller, position.clone())));
             self.send(RangeRequest::Describe(position).into(), timeout, purpose);
         } else {
             self.redirect_with_routes(caller, &position.key, position.at, ROUTES_PER_PAGE);

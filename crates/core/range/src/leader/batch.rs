@@ -19,14 +19,16 @@ use std::{
 use tally_storage::RecordFilter;
 use tally_txn::{LeaseGuard, Tenure, TenureInput, TimestampAllocator};
 use tally_types::{
-    Interval, Key, RangeId, Timestamp, Uptime,
+    Interval, Key, RangeId, Step, Steps, Timestamp, Uptime,
     testhooks::{Bug, planted, reached},
 };
 
 use super::{Leader, LeaderContext, Phase};
 use crate::{
-    Answers, Host, PlainCommit, RangeState, StrongRead, answers::AnswerSorter,
+    Answers, Host, PlainCommit, RangeState, StrongRead,
+    answers::AnswerSorter,
     call_lists::CallLists,
+    steps::{StepQueue, StepSorter},
 };
 
 /// Backpressure: once this many inputs wait for a lent tenure, the node waits for the tenure too.
@@ -37,7 +39,9 @@ const MAX_WAITING_INPUTS: usize = 4096;
 struct Loan {
     tenure: Box<Tenure>,
     lists: CallLists,
+    queued_steps: StepQueue,
     answers: AnswerSorter,
+    steps: StepSorter,
     uptime: Uptime,
     clock: Interval,
     lease_end: Timestamp,
@@ -77,15 +81,13 @@ impl Batch {
     /// Runs them, unless the batch has been cancelled. `records` must be the filter of the node's engine.
     pub fn run(&mut self, records: &dyn RecordFilter) {
         let mut loan = self.loan.lock();
-        let Some(Loan { tenure, lists, answers, uptime, clock, lease_end, timestamps, has_run }) =
-            &mut *loan
-        else {
-            return;
-        };
-        let (uptime, clock, lease_end) = (*uptime, *clock, *lease_end);
+        let Some(loan) = &mut *loan else { return };
+        let Loan { uptime, clock, lease_end, .. } = *loan;
+        let Loan { tenure, lists, queued_steps, answers, steps, timestamps, has_run, .. } = loan;
         assert!(!mem::replace(has_run, true), "a batch runs once");
         assert!(clock.latest < lease_end || planted(Bug::ServePastLease), "the lease has ended");
         let guard = &mut LeaseGuard { uptime, clock, lease_end, timestamps };
+        mem::take(queued_steps).unpack_into(tenure);
         let mut lists = mem::take(lists);
         lists.take_commits().for_each(|commit| tenure.enqueue(commit));
         tenure.run(guard, records);
@@ -93,8 +95,13 @@ impl Batch {
         for list in lists.reads {
             tenure.serve_reads(guard, &list, |read| (read.caller(), &read.key));
         }
-        for (index, effect) in tenure.take_effects_if(Answers::takes) {
-            answers.add(index, &effect, count);
+        let is_listed = |effect: &_| Answers::takes(effect) || StepSorter::takes(effect);
+        for (index, effect) in tenure.take_effects_if(is_listed) {
+            if Answers::takes(&effect) {
+                answers.add(index, &effect, count);
+            } else {
+                steps.add(index, effect);
+            }
         }
     }
 }
@@ -129,8 +136,10 @@ pub struct RunningTenure {
     waiting: Vec<TenureInput>,
     /// The lists of calls for its next batch.
     lists: CallLists,
-    /// The answers from its last batch, each list with the index that must commit first.
+    queued_steps: StepQueue,
+    /// The answers and the steps from its last batch, each list with the index that must commit first.
     answers: Vec<(u64, Answers)>,
+    steps: Vec<(u64, Steps)>,
     /// The uptime of the last reading of the clock at which it was let act.
     acted_at: Uptime,
     pub(crate) missed: Missed,
@@ -138,9 +147,9 @@ pub struct RunningTenure {
 
 impl RunningTenure {
     pub(super) fn new(tenure: Tenure) -> Self {
-        let (waiting, lists, answers, acted_at, missed) = Default::default();
+        let (waiting, lists, queued_steps, answers, steps, acted_at, missed) = Default::default();
         let whereabouts = Whereabouts::Home(Box::new(tenure));
-        Self { whereabouts, waiting, lists, answers, acted_at, missed }
+        Self { whereabouts, waiting, lists, queued_steps, answers, steps, acted_at, missed }
     }
 
     /// See [`Tenure::served`].
@@ -165,7 +174,12 @@ impl RunningTenure {
 
     /// How many inputs wait for it to come home.
     pub fn waiting(&self) -> usize {
-        self.gauge(|_| 0, |_| self.waiting.len() + self.lists.count())
+        self.gauge(|_| 0, |_| self.waiting.len() + self.listed())
+    }
+
+    /// How many inputs are in its lists.
+    fn listed(&self) -> usize {
+        self.lists.count() + self.queued_steps.count()
     }
 
     /// Whether it may have done work that is not yet in the log.
@@ -184,7 +198,7 @@ impl RunningTenure {
 
     /// Whether it is at home, with inputs to run.
     pub(crate) fn is_runnable(&self) -> bool {
-        self.gauge(|tenure| tenure.queued() + self.lists.count() > 0, |_| false)
+        self.gauge(|tenure| tenure.queued() + self.listed() > 0, |_| false)
     }
 
     #[inline]
@@ -215,6 +229,7 @@ impl RunningTenure {
 
     /// Has the node dispatch the queued calls afresh. The tenure must be at home.
     pub(super) fn withdraw_calls(&mut self, host: &mut Host) {
+        mem::take(&mut self.queued_steps).unpack_into(self.get());
         host.out.retries.extend(self.get().withdraw_calls());
         host.out.retries.extend(mem::take(&mut self.lists).into_calls());
     }
@@ -223,11 +238,15 @@ impl RunningTenure {
         self.answers.drain(..)
     }
 
+    pub(super) fn take_steps(&mut self) -> impl Iterator<Item = (u64, Steps)> {
+        self.steps.drain(..)
+    }
+
     fn lend(&mut self, state: &RangeState, guard: LeaseGuard) -> Batch {
-        let (range, lists) = (state.descriptor.id, mem::take(&mut self.lists));
+        let (range, listed) = (state.descriptor.id, self.listed());
+        let (lists, queued_steps) = (mem::take(&mut self.lists), mem::take(&mut self.queued_steps));
         let tenure = self.get_for(&guard);
-        let batch =
-            Batch { range, inputs: tenure.queued() + lists.count(), loan: SharedLoan::default() };
+        let batch = Batch { range, inputs: tenure.queued() + listed, loan: SharedLoan::default() };
         let gauges = Gauges {
             served: tenure.served(),
             cached_rows: tenure.cached_rows(),
@@ -244,7 +263,9 @@ impl RunningTenure {
         *batch.loan.lock() = Some(Loan {
             tenure,
             lists,
+            queued_steps,
             answers,
+            steps: StepSorter::new(state.applied.index),
             uptime,
             clock,
             lease_end,
@@ -257,18 +278,20 @@ impl RunningTenure {
     /// Brings the tenure home, and returns the highest timestamp at which its batch began a read.
     pub(super) fn bring_home(&mut self, range: RangeId, host: &mut Host) -> Timestamp {
         let Whereabouts::Lent(loan, _) = &self.whereabouts else { return Timestamp::ZERO };
-        let Loan { mut tenure, lists, answers, has_run, .. } =
+        let Loan { mut tenure, lists, queued_steps, answers, steps, has_run, .. } =
             loan.lock().take().expect("only this takes it");
         if has_run {
             // These were ahead of the clock.
             host.out.retries.extend(tenure.withdraw_calls());
         } else {
             reached("batch cancelled");
+            queued_steps.unpack_into(&mut tenure);
         }
         tenure.enqueue_all(&mut self.waiting);
         self.lists.put_back(lists);
         self.answers.extend(answers.into_lists());
-        if tenure.queued() + self.lists.count() > 0 {
+        self.steps.extend(steps.into_lists());
+        if tenure.queued() + self.listed() > 0 {
             host.out.runnable.push(range);
         }
         let read = tenure.take_highest_read();
@@ -295,6 +318,16 @@ impl Leader {
             }
         };
         if needs_node {
+            host.out.runnable.push(id.range);
+        }
+    }
+
+    /// The same for a prepare, a vote or a decision.
+    #[inline]
+    pub fn enqueue_step(&mut self, step: Step, host: &mut Host) {
+        let Phase::Serving(id, running) = &mut self.phase else { panic!("no tenure is running") };
+        running.queued_steps.push(step);
+        if running.queued_steps.count() == 1 || running.waiting() == MAX_WAITING_INPUTS {
             host.out.runnable.push(id.range);
         }
     }

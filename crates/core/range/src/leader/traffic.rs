@@ -86,7 +86,8 @@ impl Traffic {
         self.count_each(reads.len() as u64, |place| &reads[place as usize].key, rng);
     }
 
-    pub fn note_write(&mut self, key: &Key, rng: &mut SmallRng) {
+    #[inline]
+    pub fn note_write(&mut self, key: &[u8], rng: &mut SmallRng) {
         self.count(key, WRITE_COST, rng);
     }
 
@@ -98,17 +99,18 @@ impl Traffic {
         self.payments.extend(payer.map(|payer| Payment { payer: payer.clone(), id: id.clone() }));
     }
 
-    fn count(&mut self, key: &Key, units: u64, rng: &mut SmallRng) {
+    #[inline]
+    fn count(&mut self, key: &[u8], units: u64, rng: &mut SmallRng) {
         self.count_each(units, |_| key, rng);
     }
 
     /// Counts units of work, and asks only for the keys of those that it samples.
     #[inline]
-    fn count_each<'a>(&mut self, units: u64, key_of: impl Fn(u64) -> &'a Key, rng: &mut SmallRng) {
+    fn count_each<'a>(&mut self, units: u64, key_of: impl Fn(u64) -> &'a [u8], rng: &mut SmallRng) {
         let first = self.units;
         self.units += units;
         while self.next_sample < self.units {
-            self.samples.push(key_of(self.next_sample - first).clone());
+            self.samples.push(Key::new(key_of(self.next_sample - first)));
             if self.samples.len() == MAX_SAMPLES {
                 let either = |pair: &[Key]| pair[rng.random_range(0..2)].clone();
                 self.samples = self.samples.chunks(2).map(either).collect();

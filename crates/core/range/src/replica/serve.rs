@@ -3,10 +3,10 @@
 use std::{mem, sync::Arc};
 
 use tally_storage::Answer;
-use tally_txn::{Caller, LeaseGuard, Referral, RequestTag, Tenure, TenureInput};
+use tally_txn::{Caller, LeaseGuard, Origin, Referral, RequestTag, Tenure, TenureInput};
 use tally_types::{
-    DataRequest, Failure, Interval, Key, Overload, Position, ProtocolRequest, RangeRequest,
-    Rejection, Request, Reshape, Response, Restore, Uptime, testhooks::reached,
+    DataRequest, Failure, Interval, Key, NodeId, Overload, Position, ProtocolRequest, RangeRequest,
+    Rejection, Request, Reshape, Response, Restore, Step, StepKind, Uptime, testhooks::reached,
 };
 
 use super::{Hindrance, Replica, Work};
@@ -95,6 +95,22 @@ impl Replica {
         }
         let leader = self.leader.as_mut().expect("it holds the lease");
         leader.enqueue(TenureInput::Protocol(caller, request), host);
+    }
+
+    /// As [`Self::serve_protocol`], for a prepare or a decision from a node's own router. Takes it and returns true,
+    /// unless it might have to be refused or sent elsewhere. It leaves no events.
+    #[inline]
+    pub fn try_step(&mut self, from: NodeId, step: Step, host: &mut Host) -> bool {
+        let is_new = step.kind == StepKind::Prepare;
+        let verdict = self.may_serve(if is_new { Work::Write } else { Work::Finishing }, host);
+        let Some(leader) = self.leader.as_mut().filter(|_| verdict.is_ok()) else { return false };
+        if is_new {
+            leader.traffic.note_write(step.key(), &mut host.rng);
+        }
+        let caller = Caller::new(Origin::Node(from), step.id);
+        let is_distant = is_new && !caller.is_one_of(&self.state.descriptor.voters);
+        leader.enqueue_step(step.sent_by(from, is_distant), host);
+        true
     }
 
     /// Takes a client's request about the range itself.
@@ -289,6 +305,14 @@ impl Replica {
         self.deliver(id, TenureInput::Heard(tag, result), host);
     }
 
+    /// The same for a vote that has not been decoded. It leaves no events.
+    #[inline]
+    pub fn hear_vote(&mut self, id: TenureId, tag: RequestTag, vote: Step, host: &mut Host) {
+        if let Some(leader) = self.leader_of(id) {
+            leader.enqueue_step(vote.with_id(tag.into_id()), host);
+        }
+    }
+
     /// Delivers the result of a tenure's query of the engine, if that tenure still runs.
     pub fn loaded(&mut self, id: TenureId, key: Key, answer: Answer, host: &mut Host) {
         if !matches!(answer, Answer::Damaged) {
@@ -301,11 +325,16 @@ impl Replica {
     }
 
     fn deliver(&mut self, id: TenureId, input: TenureInput, host: &mut Host) {
-        if let Some(leader) = &mut self.leader
-            && leader.tenure().is_some_and(|(running, _)| running == id)
-        {
+        if let Some(leader) = self.leader_of(id) {
             leader.enqueue(input, host);
         }
+    }
+
+    /// The leader, if that tenure still runs.
+    #[inline]
+    fn leader_of(&mut self, id: TenureId) -> Option<&mut Leader> {
+        let runs = |leader: &&mut Leader| leader.tenure().is_some_and(|(it, _)| it == id);
+        self.leader.as_deref_mut().filter(runs)
     }
 
     /// Has the node run the answers that waited for a suspended tenure, once it may act again.

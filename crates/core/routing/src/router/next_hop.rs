@@ -1,13 +1,14 @@
 //! Where a request's next copy goes.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use tally_types::{Forward, Key, NodeId, Position, RangeRequest, Request, Serial, Uptime};
+use tally_types::{Forward, Key, NodeId, Position, RangeRequest, Request, Route, Serial, Uptime};
 
 use super::{Router, probing::PROBE_DEADLINE};
 use crate::{
+    peers::Peers,
     pending::Owner,
-    search::{RouteVersion, SearchTarget},
+    search::{RouteVersion, Search, SearchTarget},
 };
 
 /// Requests that get through without a good route refresh the cache at this pace, and no faster.
@@ -23,6 +24,17 @@ pub(super) enum NextHop {
     Wait(SearchTarget, Option<RouteVersion>),
     /// Try again in a while.
     Sleep,
+}
+
+/// A route's leader, unless it is being sought, is suspected, or is reached by a detour.
+#[inline]
+pub(super) fn clear_leader(
+    route: &Route,
+    searches: &BTreeMap<SearchTarget, Search>,
+    peers: &mut Peers,
+) -> Option<NodeId> {
+    let is_sought = searches.contains_key(&SearchTarget::Leader(route.descriptor.id));
+    route.leader.filter(|it| !is_sought && peers.is_direct(*it))
 }
 
 impl<T> Router<T> {
@@ -72,8 +84,7 @@ impl<T> Router<T> {
     ) -> Option<(NodeId, Forward)> {
         let (key, at) = request.target();
         let route = self.routes.find(key, at)?;
-        let is_sought = self.searches.contains_key(&SearchTarget::Leader(route.descriptor.id));
-        let leader = route.leader.filter(|it| !is_sought && self.peers.is_direct(*it))?;
+        let leader = clear_leader(route, &self.searches, &mut self.peers)?;
         Some(match self.relays.choose(now, route, Some(leader), self.home, &mut self.peers) {
             Some((relay, guess)) => (relay, Forward::Try(guess?)),
             None => (leader, Forward::No),

@@ -53,6 +53,7 @@ impl<T> Router<T> {
     /// Asks other replicas whether the silent `node` still leads a range that a call is waiting for.
     /// They answer as soon as it has a successor, which is sooner than pings can give it up.
     pub(super) fn look_for_successor(&mut self, now: Uptime, node: NodeId) {
+        self.decode_first_copies_with(node);
         let owed = self.pending.iter().filter_map(|(serial, pending)| match pending.state {
             RequestState::Sent { to, version: Some(version), .. }
                 if to == node && version.leader == Some(node) =>

@@ -4,4 +4,5 @@ mod cache;
 mod failures;
 mod finding;
 mod relays;
+mod steps;
 mod world;

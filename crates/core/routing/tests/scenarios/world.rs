@@ -84,6 +84,8 @@ pub struct World {
     pub servers: Vec<u16>,
     pub results: Vec<Option<(u64, Answer)>>,
     arriving: Vec<(u64, NodeId, Reply)>,
+    /// The calls that the router has left to its caller to send.
+    steps: Vec<(NodeId, Call)>,
 }
 
 impl World {
@@ -98,6 +100,7 @@ impl World {
             servers: Vec::new(),
             results: Vec::new(),
             arriving: Vec::new(),
+            steps: Vec::new(),
         };
         world.tell(1..=10, &route(1, 1, 0..1, &[8, 9, 10]));
         world
@@ -146,6 +149,34 @@ impl World {
         token
     }
 
+    /// As [`Self::submit`], for a prepare that is packed.
+    pub fn submit_step(&mut self, prepare: &ProtocolRequest) -> usize {
+        let (now, token, mut steps) = (self.uptime(), self.results.len(), Steps::default());
+        self.results.push(None);
+        steps.pack_request(CallId(0), prepare);
+        let (step, deadline) = (steps.at(0), now + Duration::from_secs(5));
+        if let Some((to, id)) = self.router.submit_step(now, step, deadline, Some(token)) {
+            self.steps.push((to, step.with_id(id).to_call().unwrap()));
+        }
+        token
+    }
+
+    /// Votes come packed.
+    fn receive(&mut self, from: NodeId, reply: Reply) {
+        let (now, mut steps) = (self.uptime(), Steps::default());
+        let Ok(response @ Response::Vote(vote)) = &reply.result else {
+            return self.router.receive(now, from, reply);
+        };
+        steps.pack_vote(NodeId(0), reply.id, vote);
+        if let Some(token) = self.router.receive_vote(now, from, steps.at(0)) {
+            self.note_result(token, Ok(response.clone()));
+        }
+    }
+
+    fn note_result(&mut self, token: usize, outcome: Answer) {
+        assert!(self.results[token].replace((self.now, outcome)).is_none(), "finished twice");
+    }
+
     pub fn run(&mut self, milliseconds: u64) {
         for _ in 0..milliseconds {
             self.step();
@@ -173,14 +204,14 @@ impl World {
     }
 
     fn step(&mut self) {
-        for (node, call) in self.router.take_calls().collect::<Vec<_>>() {
+        for (node, call) in Vec::from_iter(self.router.take_calls().chain(self.steps.drain(..))) {
             self.calls.push((node.0, call.clone()));
             self.deliver(node, call);
         }
         self.now += 1;
         for (at, from, reply) in mem::take(&mut self.arriving) {
             if at <= self.now {
-                self.router.receive(self.uptime(), from, reply);
+                self.receive(from, reply);
             } else {
                 self.arriving.push((at, from, reply));
             }
@@ -188,8 +219,8 @@ impl World {
         if self.now.is_multiple_of(10) {
             self.router.tick(self.uptime());
         }
-        for (token, outcome) in self.router.take_finished() {
-            assert!(self.results[token].replace((self.now, outcome)).is_none(), "finished twice");
+        for (token, outcome) in Vec::from_iter(self.router.take_finished()) {
+            self.note_result(token, outcome);
         }
     }
 
@@ -246,6 +277,9 @@ impl World {
                     load: None,
                     is_shut: false,
                 }])
+            }
+            Request::Protocol(ProtocolRequest::Prepare { attempt, .. }) => {
+                Response::Vote(Vote::Prepared(attempt.began))
             }
             Request::Directory(_) => Response::Routes(self.directory.iter().cloned().collect()),
             _ => {

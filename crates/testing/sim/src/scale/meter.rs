@@ -44,7 +44,7 @@ impl Meter {
             let (raft, calls, replies) = frame.contents();
             self.frames += 1;
             self.raft += raft.iter().flat_map(|block| block.clone().into_messages()).count() as u64;
-            for calls in [calls, &frame.relayed_calls()] {
+            for calls in [calls, &frame.packed_calls()] {
                 self.node_calls += calls.len() as u64;
                 self.calls(*to, calls);
             }
