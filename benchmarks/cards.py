@@ -148,4 +148,5 @@ def main() -> None:
             time_library(node["grpc"], by_middle)
 
 
-main()
+if __name__ == "__main__":
+    main()

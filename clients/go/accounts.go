@@ -118,7 +118,15 @@ type Snapshot struct {
 
 // Balances reads up to 65,536 balances at one moment.
 func (c *Client) Balances(ctx context.Context, ids []uint64, at time.Time) (Snapshot, error) {
-	return c.balances(ctx, ids, nil, at)
+	return c.balances(ctx, ids, &pb.GetBalancesRequest{At: toTimestamp(at)})
+}
+
+// BalancesWithin is Balances at any moment that is at most this long ago, so that a nearby replica can answer.
+func (c *Client) BalancesWithin(ctx context.Context, ids []uint64, maxStaleness time.Duration) (Snapshot, error) {
+	if maxStaleness < 0 {
+		return Snapshot{}, &Error{Code: ErrInvalid.Code, Detail: "the staleness is negative", Field: "max_staleness_ms"}
+	}
+	return c.balances(ctx, ids, &pb.GetBalancesRequest{MaxStalenessMs: optional(uint64(maxStaleness.Milliseconds()))})
 }
 
 // BalancesThrough is Balances, of only the transfers that are dated up to this day.
@@ -126,13 +134,12 @@ func (c *Client) BalancesThrough(ctx context.Context, ids []uint64, day Day, at 
 	if day == "" {
 		return Snapshot{}, &Error{Code: ErrInvalid.Code, Detail: "the day is empty", Field: "effective_through"}
 	}
-	return c.balances(ctx, ids, optional(string(day)), at)
+	return c.balances(ctx, ids, &pb.GetBalancesRequest{At: toTimestamp(at), EffectiveThrough: optional(string(day))})
 }
 
-func (c *Client) balances(ctx context.Context, ids []uint64, day *string, at time.Time) (Snapshot, error) {
+func (c *Client) balances(ctx context.Context, ids []uint64, request *pb.GetBalancesRequest) (Snapshot, error) {
 	// The stream may still be encoding the request when a caller that gave up changes its slice.
-	request := &pb.GetBalancesRequest{Accounts: append([]uint64(nil), ids...), At: toTimestamp(at)}
-	request.EffectiveThrough = day
+	request.Accounts = append([]uint64(nil), ids...)
 	answer, err := c.ask(ctx, reads, &pb.StreamRequest{Call: &pb.StreamRequest_GetBalances{GetBalances: request}})
 	if err != nil {
 		return Snapshot{}, err
@@ -145,110 +152,6 @@ func (c *Client) balances(ctx context.Context, ids []uint64, day *string, at tim
 	}
 	return Snapshot{balances, fromTimestamp(answer.GetBalances().GetTimestamp())}, nil
 }
-
-// An Entry is what one transfer did to one account.
-type Entry struct {
-	// These two identify the transfer.
-	Payer uint64
-	ID    string
-	// This account's leg, and its balance afterwards.
-	Amount  int64
-	Balance int64
-	Time    time.Time
-	// These three are the transfer's, if Details were asked for.
-	Metadata    string
-	Reference   string
-	EffectiveAt time.Time
-}
-
-// A StatementQuery says which of an account's entries to list, and how.
-type StatementQuery struct {
-	Account uint64
-	// Only entries that are later than After, and no later than Through. A zero time leaves that end open.
-	After, Through time.Time
-	// By default, the newest entry comes first.
-	OldestFirst bool
-	// Whether each entry has its transfer's metadata, reference and effective date.
-	Details bool
-	// As in an AccountQuery.
-	EffectiveThrough Day
-}
-
-// A Statement goes through an account's entries, and fetches pages as it needs them.
-//
-//	statement := client.Statement(tallydb.StatementQuery{Account: alice})
-//	for statement.Next(ctx) {
-//		fmt.Println(statement.Entry())
-//	}
-//	return statement.Err()
-type Statement struct {
-	client     *Client
-	query      StatementQuery
-	cursor     *string
-	page       []*pb.Entry
-	isLastPage bool
-	entry      Entry
-	err        error
-}
-
-// Statement lists an account's entries.
-func (c *Client) Statement(query StatementQuery) *Statement {
-	return &Statement{client: c, query: query}
-}
-
-// Next moves to the next entry. It returns false at the end, or on an error. After an error it can be
-// called again, and goes on from where it was.
-func (s *Statement) Next(ctx context.Context) bool {
-	for len(s.page) == 0 {
-		if s.isLastPage {
-			return false
-		}
-		request := &pb.ListEntriesRequest{
-			Account:          s.query.Account,
-			After:            toTimestamp(s.query.After),
-			Through:          toTimestamp(s.query.Through),
-			Details:          &s.query.Details,
-			Cursor:           s.cursor,
-			EffectiveThrough: optional(string(s.query.EffectiveThrough)),
-		}
-		if s.query.OldestFirst {
-			request.Order = optional("oldest")
-		}
-		var answer *pb.StreamAnswer
-		answer, s.err = s.client.ask(ctx, reads, &pb.StreamRequest{Call: &pb.StreamRequest_ListEntries{ListEntries: request}})
-		if s.err != nil {
-			return false
-		}
-		if page := answer.GetStatement(); page != nil && page.Through != nil && !s.query.Through.After(time.Now()) {
-			s.err = &Error{Code: ErrClockUncertain.Code, Detail: "the period has ended by this machine's clock, but not by the cluster's"}
-			return false
-		}
-		var next string
-		if next, s.err = nextOf(answer.GetStatement(), nil); s.err != nil {
-			return false
-		}
-		s.page, s.cursor, s.isLastPage = answer.GetStatement().GetEntries(), &next, next == ""
-	}
-	first := s.page[0]
-	s.entry = Entry{
-		Payer:       first.Payer,
-		ID:          first.Id,
-		Amount:      first.Amount,
-		Balance:     first.Balance,
-		Time:        fromTimestamp(first.Timestamp),
-		Metadata:    first.GetMetadata(),
-		Reference:   first.GetReference(),
-		EffectiveAt: fromOptionalTimestamp(first.EffectiveAt),
-	}
-	s.page = s.page[1:]
-	return true
-}
-
-// Entry is the one that Next moved to.
-func (s *Statement) Entry() Entry { return s.entry }
-
-// Err is why Next returned false, or nil at the end of the statement.
-func (s *Statement) Err() error { return s.err }
 
 // An Audit is the sum of all balances at one moment.
 type Audit struct {

@@ -153,7 +153,7 @@ func (c *Client) FindHoldByReference(ctx context.Context, reference string) (Rec
 func (c *Client) Holds(ctx context.Context, account uint64) ([]RecordedHold, error) {
 	holds := []RecordedHold{}
 	for cursor := (*string)(nil); ; {
-		request := &pb.ListHoldsRequest{Account: account, Cursor: cursor}
+		request := &pb.ListHoldsRequest{Account: account, Cursor: cursor, Limit: pageLimit(cursor)}
 		answer, err := c.ask(ctx, reads, &pb.StreamRequest{Call: &pb.StreamRequest_ListHolds{ListHolds: request}})
 		next, err := nextOf(answer.GetHolds(), err)
 		if err != nil {

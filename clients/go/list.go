@@ -38,6 +38,14 @@ func newList[Message, T any](
 	return list
 }
 
+// pageLimit leaves a list's first page small, since it is often all that is read. The others are as large as can be.
+func pageLimit(cursor *string) *uint32 {
+	if cursor == nil {
+		return nil
+	}
+	return optional(uint32(1000))
+}
+
 var errNoCursor = &Error{
 	Code:   ErrInvalid.Code,
 	Field:  "cursor",

@@ -29,7 +29,7 @@ func (c *Client) FindAccount(ctx context.Context, name string, at time.Time) (Ac
 // Accounts lists the accounts whose names begin with this prefix, in order of name.
 func (c *Client) Accounts(prefix string) *List[Account] {
 	return newList(fromAccount, func(ctx context.Context, cursor *string) ([]*pb.Account, string, error) {
-		request := &pb.ListAccountsRequest{Prefix: prefix, Cursor: cursor}
+		request := &pb.ListAccountsRequest{Prefix: prefix, Cursor: cursor, Limit: pageLimit(cursor)}
 		answer, err := c.ask(ctx, reads, &pb.StreamRequest{Call: &pb.StreamRequest_ListAccounts{ListAccounts: request}})
 		return answer.GetAccounts().GetAccounts(), answer.GetAccounts().GetNext(), err
 	})

@@ -47,7 +47,7 @@ func (a *attempt) showsContact(answer *pb.StreamAnswer) bool {
 		return false
 	}
 	account, balances := a.request.GetGetAccount(), a.request.GetGetBalances()
-	readsPresent := account != nil && account.At == nil || balances != nil && balances.At == nil
+	readsPresent := account != nil && account.At == nil || balances != nil && balances.At == nil && balances.GetMaxStalenessMs() == 0
 	return answer.GetProblem() == nil && (a.effect == writes || readsPresent)
 }
 

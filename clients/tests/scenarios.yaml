@@ -265,6 +265,13 @@
       gives: {balances: {$alice: 5}}
     - statement: {account: $alice, day: "2026-06-30"}
       gives: [{id: june}]
+    - statementPages: {account: $alice, afterDay: "2026-07-01", day: "2026-12-31", details: true}
+      gives:
+        - {opening: 11, closing: 18, currency: USD, entries: [{id: winter, hold: held, legs: {$bank: -7, $alice: 7}}]}
+    - statementPages: {account: $alice, afterDay: "2026-07-01", day: "2026-07-31"}
+      gives: [{opening: 11, closing: 11}]
+    - balances: {accounts: [$alice], stalenessMs: 1}
+      gives: {balances: {$alice: 18}}
     - audit: {day: "2026-06-30"}
       gives: {balanced: true}
     - closePeriod: {id: seventies, day: "1975-12-31"}
@@ -320,8 +327,11 @@
     - transfer:
         transfer: &refund {id: refund, legs: {$shop: -30, $bank: 30}, reverses: {payer: $bank, id: parcel-1}}
       gives: {decline: null}
+      save: refunded
     - findTransfer: {payer: $shop, id: refund}
       gives: {transfer: *refund}
+    - statement: {account: $shop, details: true, after: $refunded.timestamp-1}
+      gives: [*refund]
     - transfer: {transfer: {<<: *refund, id: second-refund}}
       gives: {decline: {reason: exceeds_original}}
     - placeHold: {transfer: {<<: *refund, id: held-refund}, lifetimeMs: 1000}

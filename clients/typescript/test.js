@@ -143,7 +143,8 @@ function startNodeWithASlowClock(t) {
   const exchange = (call) => {
     call.sendMetadata(new grpc.Metadata());
     call.on("data", ({ requests }) => {
-      call.write({ answers: requests.map(({ tag }) => ({ tag, statement: { entries: [], through: 1n } })) });
+      const statement = { entries: [], through: 1n, opening: 0n, closing: 0n, currency: "USD" };
+      call.write({ answers: requests.map(({ tag }) => ({ tag, statement })) });
     });
   };
   const encode = (answers) => Buffer.from(StreamAnswers.encode(answers).finish());

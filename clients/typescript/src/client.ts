@@ -34,6 +34,8 @@ const MAX_REQUEST_BYTES = 768 << 10;
 const MAX_UNARY_BYTES = (16 << 20) - 5;
 /** How long a poll of the feed waits for a change. */
 const POLL_MS = 1000;
+/** A list's first page is small, since it is often all that is read. The others are as large as can be. */
+const LATER_PAGE = 1000;
 
 /** The cursor of a page that is not the last. Without it, a reader would start again for ever. */
 function given(cursor?: string): string {
@@ -123,6 +125,7 @@ export class Client {
       const page = (await this.#ask("read", { listAccounts }, options)).accounts!;
       yield* page.accounts.map(fromAccount);
       listAccounts.cursor = page.next;
+      listAccounts.limit = LATER_PAGE;
     } while (listAccounts.cursor !== undefined);
   }
 
@@ -171,17 +174,16 @@ export class Client {
   }
 
   /** Reads up to 65,536 balances at one moment. */
-  async balances(
-    ids: Iterable<bigint>,
-    options?: types.ReadOptions & types.DatedOptions,
-  ): Promise<types.Snapshot> {
+  async balances(ids: Iterable<bigint>, options?: types.BalancesOptions): Promise<types.Snapshot> {
+    const staleness = optional(count, options?.maxStalenessMs, "maxStalenessMs");
     const getBalances = {
       accounts: [...iterable(ids, "ids")],
       at: toTimestamp(options?.at),
       effectiveThrough: dayOf(options),
+      maxStalenessMs: staleness === undefined ? undefined : BigInt(staleness),
     };
-    const snapshot = (await this.#ask("read", { getBalances }, options, ["at", "effectiveThrough"]))
-      .balances!;
+    const names = ["at", "effectiveThrough", "maxStalenessMs"] as const;
+    const snapshot = (await this.#ask("read", { getBalances }, options, names)).balances!;
     const balances = new Map<bigint, bigint>();
     for (const { account, balance } of snapshot.balances) {
       if (balance !== undefined) balances.set(account, balance);
@@ -191,23 +193,41 @@ export class Client {
 
   /** Goes through an account's entries, and fetches pages as it needs them. */
   async *statement(account: bigint, options?: types.StatementOptions): AsyncGenerator<types.Entry, void> {
+    for await (const page of this.statementPages(account, options)) yield* page.entries;
+  }
+
+  /** The same, a page at a time. There is at least one, and each has the whole period's balances. */
+  async *statementPages(
+    account: bigint,
+    options?: types.StatementOptions,
+  ): AsyncGenerator<types.StatementPage, void> {
     const listEntries: pb.ListEntriesRequest = {
       account,
       after: toTimestamp(options?.after),
       through: toTimestamp(options?.through),
       order: optional(flag, options?.oldestFirst, "oldestFirst") ? "oldest" : "newest",
       details: optional(flag, options?.details, "details"),
+      effectiveAfter: optional(text, options?.effectiveAfter, "effectiveAfter"),
       effectiveThrough: dayOf(options),
     };
-    const names = ["after", "through", "oldestFirst", "details", "effectiveThrough"] as const;
+    const names = [
+      "after",
+      "through",
+      "oldestFirst",
+      "details",
+      "effectiveAfter",
+      "effectiveThrough",
+    ] as const;
     do {
       const page = (await this.#ask("read", { listEntries }, options, names)).statement!;
       if (page.through !== undefined && listEntries.through! <= toTimestamp(new Date())!) {
         const detail = "the period has ended by this machine's clock, but not by the cluster's";
         throw new TallyError("clock_uncertain", detail);
       }
-      yield* page.entries.map(fromEntry);
+      const { opening, closing, currency } = page;
+      yield { entries: page.entries.map(fromEntry), opening, closing, currency };
       listEntries.cursor = page.continues ? given(page.next) : undefined;
+      listEntries.limit = LATER_PAGE;
     } while (listEntries.cursor !== undefined);
   }
 
@@ -307,6 +327,7 @@ export class Client {
       const page = (await this.#ask("read", { listTaggedTransfers }, options)).transfers!;
       yield* page.transfers.map(fromRecordedTransfer);
       listTaggedTransfers.cursor = page.continues ? given(page.next) : undefined;
+      listTaggedTransfers.limit = LATER_PAGE;
     } while (listTaggedTransfers.cursor !== undefined);
   }
 
@@ -414,6 +435,7 @@ export class Client {
       const page = (await this.#ask("read", { listHolds }, options)).holds!;
       yield* page.holds.map(fromRecordedHold);
       listHolds.cursor = page.continues ? given(page.next) : undefined;
+      listHolds.limit = LATER_PAGE;
     } while (listHolds.cursor !== undefined);
   }
 
@@ -424,6 +446,7 @@ export class Client {
       const page = (await this.#ask("read", { listTaggedHolds }, options)).holds!;
       yield* page.holds.map(fromRecordedHold);
       listTaggedHolds.cursor = page.continues ? given(page.next) : undefined;
+      listTaggedHolds.limit = LATER_PAGE;
     } while (listTaggedHolds.cursor !== undefined);
   }
 
@@ -450,7 +473,8 @@ export class Client {
     const timeoutMs = this.#timeoutOf(options, names);
     if (batch && encoded.length > MAX_REQUEST_BYTES) return this.#sendLargeBatch(batch, timeoutMs);
     const read = call.getAccount ?? call.getBalances;
-    const needsCluster = effect === "write" || (read !== undefined && read.at === undefined);
+    const readsPresent = read !== undefined && read.at === undefined && !call.getBalances?.maxStalenessMs;
+    const needsCluster = effect === "write" || readsPresent;
     const tryOnce = (msLeft: number) => this.#connection.send(tag, encoded, needsCluster, msLeft);
     return withRetries(effect, timeoutMs, tryOnce);
   }

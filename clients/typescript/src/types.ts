@@ -40,6 +40,11 @@ export interface DatedOptions {
   effectiveThrough?: string;
 }
 
+export interface BalancesOptions extends ReadOptions, DatedOptions {
+  /** In place of `at`: any moment at most this long ago will do, so that a nearby replica can answer. */
+  maxStalenessMs?: number;
+}
+
 export interface AccountOptions extends ReadOptions, DatedOptions {
   /** Whether the account has its name and metadata. */
   details?: boolean;
@@ -73,8 +78,10 @@ export interface StatementOptions extends CallOptions, DatedOptions {
   through?: Moment;
   /** By default, the newest entry comes first. */
   oldestFirst?: boolean;
-  /** Whether each entry has its transfer's metadata, reference and effective date. */
+  /** Whether each entry has its transfer's legs, metadata and more. */
   details?: boolean;
+  /** Only entries that are dated after this day. The balances start from the balance through it. */
+  effectiveAfter?: string;
 }
 
 export interface FeedOptions extends CallOptions {
@@ -264,6 +271,19 @@ export interface Entry extends TransferKey, Details, Timestamped {
   amount: bigint;
   /** The balance afterwards. */
   balance: bigint;
+  /** These four are the transfer's, if details were asked for. */
+  legs: Leg[];
+  reverses?: TransferKey;
+  hold?: string;
+  tags: string[];
+}
+
+/** Some of a period's entries, and the balances of the whole period. */
+export interface StatementPage {
+  entries: Entry[];
+  opening: bigint;
+  closing: bigint;
+  currency: string;
 }
 
 /** The sum of all balances at one moment. */

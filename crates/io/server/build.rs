@@ -88,6 +88,8 @@ fn describe(mut builder: Builder, message: &DescriptorProto) -> Builder {
         let attributes = match (message.name(), field.name()) {
             // It is null for the accounts that have no name.
             ("AuditGroup", "prefix") => "#[schema(required)]".into(),
+            // Without details, it has no such field.
+            ("Entry", "legs") => attributes(field, true),
             (message, _) => {
                 attributes(field, message == SPARSE_MESSAGE || TOKEN_MESSAGES.contains(&message))
             }

@@ -111,6 +111,8 @@ type Entry struct {
 type Page struct {
 	Entries []Entry `json:"entries"`
 	Next    string  `json:"next"`
+	Opening int64   `json:"opening,string"`
+	Closing int64   `json:"closing,string"`
 }
 
 type Audit struct {

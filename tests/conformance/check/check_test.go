@@ -70,7 +70,7 @@ func sound() story {
 	s.put("decline", 50, transfer("more", 2, 3, 7, 500, "insufficient_funds"))
 	s.put("refusal", 60, as(Transfer, Refused, transfer("refused", 1, 4, 1, 0, "")))
 	s.put("late read", 70, read(700, -10, 3, 7))
-	s.put("statement", 80, &Op{Kind: Statement, Result: Answered, Account: &api.Account{ID: 2}, Limit: 5, Page: &api.Page{Entries: []api.Entry{
+	s.put("statement", 80, &Op{Kind: Statement, Result: Answered, Account: &api.Account{ID: 2}, Limit: 5, Page: &api.Page{Closing: 3, Entries: []api.Entry{
 		{Identity: api.Identity{Payer: 2, ID: "spend"}, Amount: -7, Balance: 3, Timestamp: 300},
 		{Identity: api.Identity{Payer: 1, ID: "fund"}, Amount: 10, Balance: 10, Timestamp: 100},
 	}}})
@@ -124,8 +124,9 @@ var anomalies = []struct {
 	{"a false decline", Decisions, true, func(s story) { s.replace("decline", transfer("more", 2, 3, 3, 500, "insufficient_funds")) }},
 	{"the wrong account blamed", Decisions, true, func(s story) { s["decline"].Receipt.Blamed = 3 }},
 	{"a false reason", Decisions, true, func(s story) { s["decline"].Receipt.Reason = "unknown_account" }},
-	{"a stale statement", RealTime, true, func(s story) { s["statement"].Page.Entries = s["statement"].Page.Entries[1:] }},
+	{"a stale statement", RealTime, true, func(s story) { *s["statement"].Page = api.Page{Entries: s["statement"].Page.Entries[1:], Closing: 10} }},
 	{"a short statement", Statements, false, func(s story) { s["statement"].Page.Entries = s["statement"].Page.Entries[:1] }},
+	{"a wrong closing balance", Statements, false, func(s story) { s["statement"].Page.Closing++ }},
 	{"a wrong entry", Statements, false, func(s story) { s["statement"].Page.Entries[1].Amount++ }},
 	{"a refusal that was recorded", NoEffect, false, func(s story) { s.replace("absence", as(Lookup, Answered, transfer("refused", 1, 4, 1, 1000, ""))) }},
 	{"commits out of order", RealTime, false, func(s story) { s.put("extra", 120, transfer("extra", 4, 3, 1, 450, "insufficient_funds")) }},

@@ -3,6 +3,7 @@ package check
 import (
 	"math"
 
+	"tallydb/conformance/api"
 	"tallydb/conformance/history"
 )
 
@@ -43,6 +44,15 @@ func (b books) checkPage(op history.Op) {
 		left = a.count(op.Before - 1)
 	} else if len(entries) > 0 {
 		left = a.count(entries[0].Timestamp)
+	}
+	// These statements go back to the account's opening. A later page closes where its first did, which is above it.
+	closes := func(entry api.Entry) bool { return entry.Balance == op.Page.Closing }
+	isClosed := left == 0 && op.Page.Closing == 0 || left > 0 && closes(a.entries[left-1])
+	for i := left; op.Before != 0 && !isClosed && i < len(a.entries); i++ {
+		isClosed = closes(a.entries[i])
+	}
+	if op.Page.Opening != 0 || !isClosed && (len(entries) > 0 || op.Page.Next == "") {
+		b.found.Add(Statements, "it opens or closes with another balance: %.600v", op)
 	}
 	for _, got := range entries {
 		if left == 0 || got != a.entries[left-1] {

@@ -24,6 +24,7 @@ from ._types import (
     RecordedHold,
     RecordedTransfer,
     Snapshot,
+    StatementPage,
     Transfer,
 )
 
@@ -101,9 +102,14 @@ class AsyncClient(BaseClient):
         return await self._run(calls.change_account("set_metadata", account, id, metadata=metadata))
 
     async def balances(
-        self, ids: Iterable[int], *, at: Moment | None = None, effective_through: date | None = None
+        self,
+        ids: Iterable[int],
+        *,
+        at: Moment | None = None,
+        effective_through: date | None = None,
+        max_staleness: timedelta | None = None,
     ) -> Snapshot:
-        return await self._run(calls.balances(ids, at, effective_through))
+        return await self._run(calls.balances(ids, at, effective_through, max_staleness))
 
     def statement(
         self,
@@ -113,9 +119,29 @@ class AsyncClient(BaseClient):
         through: Moment | None = None,
         oldest_first: bool = False,
         details: bool = False,
+        effective_after: date | None = None,
         effective_through: date | None = None,
     ) -> AsyncIterator[Entry]:
-        return self._pages(calls.statement(account, after, through, oldest_first, details, effective_through))
+        call = calls.statement(
+            account, after, through, oldest_first, details, effective_after, effective_through
+        )
+        return (entry async for page in self._pages(call) for entry in page.entries)
+
+    def statement_pages(
+        self,
+        account: int,
+        *,
+        after: Moment | None = None,
+        through: Moment | None = None,
+        oldest_first: bool = False,
+        details: bool = False,
+        effective_after: date | None = None,
+        effective_through: date | None = None,
+    ) -> AsyncIterator[StatementPage]:
+        call = calls.statement(
+            account, after, through, oldest_first, details, effective_after, effective_through
+        )
+        return self._pages(call)
 
     def changes(
         self,

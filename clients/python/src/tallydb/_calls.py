@@ -37,13 +37,13 @@ from ._types import (
     Audit,
     AuditGroup,
     ChangePage,
-    Entry,
     Leg,
     Moment,
     Receipt,
     RecordedHold,
     RecordedTransfer,
     Snapshot,
+    StatementPage,
     Transfer,
 )
 from .v1 import changes_pb2, ledger_pb2
@@ -55,6 +55,8 @@ MAX_REQUEST_BYTES = 768 << 10
 MAX_UNARY_BYTES = (16 << 20) - 5
 # How long a poll of the feed waits for a change.
 POLL_SECONDS = 1
+# A list's first page is small, since it is often all that is read. The others are as large as can be.
+LATER_PAGE = 1000
 
 T = TypeVar("T")
 P = ParamSpec("P")
@@ -108,7 +110,7 @@ def _streamed(is_write: bool, decode: Callable[[Any], T], **request: Any) -> Cal
             return _large_batch(tag, added.create_transfers.SerializeToString(), decode)
         raise TooLarge(f"a request has at most {MAX_REQUEST_BYTES} bytes")
     read = request.get("get_account") or request.get("get_balances")
-    reads_present = read is not None and read["at"] is None
+    reads_present = read is not None and read["at"] is None and not read.get("max_staleness_ms")
     return Call(tag, encoded, is_write, decode, needs_cluster=is_write or reads_present)
 
 
@@ -137,6 +139,11 @@ def _given(cursor: str) -> str:
     return cursor
 
 
+def _following(request: dict[str, Any], page: Any) -> dict[str, Any]:
+    """The request for what follows a page."""
+    return dict(request, cursor=_given(page.next), limit=LATER_PAGE)
+
+
 def _paged(call: str, request: dict[str, Any], reply: str, convert: Callable[[Any], T]) -> Call[Page[T]]:
     """The first page of a list. Its answer and that answer's items are both in a field named `reply`."""
 
@@ -145,7 +152,7 @@ def _paged(call: str, request: dict[str, Any], reply: str, convert: Callable[[An
         items = [convert(it) for it in getattr(page, reply)]
         if not page.next and not getattr(page, "continues", False):
             return Page(items, None)
-        return Page(items, _read(decode, **{call: dict(request, cursor=_given(page.next))}))
+        return Page(items, _read(decode, **{call: _following(request, page)}))
 
     return _read(decode, **{call: request})
 
@@ -226,7 +233,9 @@ def close_period(id: str, through: date) -> Call[Receipt]:
 
 
 @_checked
-def balances(ids: Iterable[int], at: Moment | None, effective_through: date | None) -> Call[Snapshot]:
+def balances(
+    ids: Iterable[int], at: Moment | None, effective_through: date | None, max_staleness: timedelta | None
+) -> Call[Snapshot]:
     def decode(answer: Any) -> Snapshot:
         found = {it.account: it.balance for it in answer.balances.balances if it.HasField("balance")}
         return Snapshot(answer.balances.timestamp, found)
@@ -237,6 +246,7 @@ def balances(ids: Iterable[int], at: Moment | None, effective_through: date | No
         accounts=[to_integer(it) for it in ids],
         at=to_timestamp(at),
         effective_through=to_day(effective_through),
+        max_staleness_ms=None if max_staleness is None else max_staleness // timedelta(milliseconds=1),
     )
     return _read(decode, get_balances=request)
 
@@ -248,8 +258,9 @@ def statement(
     through: Moment | None,
     oldest_first: bool,
     details: bool,
+    effective_after: date | None = None,
     effective_through: date | None = None,
-) -> Call[Page[Entry]]:
+) -> Call[Page[StatementPage]]:
     end = to_timestamp(through)
     order = "oldest" if to_flag(oldest_first) else "newest"
     request = dict(
@@ -258,17 +269,19 @@ def statement(
         through=end,
         order=order,
         details=to_flag(details),
+        effective_after=to_day(effective_after),
         effective_through=to_day(effective_through),
     )
 
-    def decode(answer: Any) -> Page[Entry]:
+    def decode(answer: Any) -> Page[StatementPage]:
         page = answer.statement
         if page.HasField("through") and end is not None and end <= time.time_ns():
             raise ClockUncertain("the period has ended by this machine's clock, but not by the cluster's")
         entries = [from_entry(it) for it in page.entries]
+        whole = StatementPage(entries, page.opening, page.closing, page.currency)
         if not page.next and not page.continues:
-            return Page(entries, None)
-        return Page(entries, _read(decode, list_entries=dict(request, cursor=_given(page.next))))
+            return Page([whole], None)
+        return Page([whole], _read(decode, list_entries=_following(request, page)))
 
     return _read(decode, list_entries=request)
 

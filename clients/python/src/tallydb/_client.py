@@ -22,6 +22,7 @@ from ._types import (
     RecordedHold,
     RecordedTransfer,
     Snapshot,
+    StatementPage,
     Transfer,
 )
 
@@ -110,10 +111,18 @@ class Client(BaseClient):
         return self._run(calls.change_account("set_metadata", account, id, metadata=metadata))
 
     def balances(
-        self, ids: Iterable[int], *, at: Moment | None = None, effective_through: date | None = None
+        self,
+        ids: Iterable[int],
+        *,
+        at: Moment | None = None,
+        effective_through: date | None = None,
+        max_staleness: timedelta | None = None,
     ) -> Snapshot:
-        """Reads up to 65,536 balances at one moment."""
-        return self._run(calls.balances(ids, at, effective_through))
+        """Reads up to 65,536 balances at one moment.
+
+        With `max_staleness`, any moment at most that long ago will do, so that a nearby replica can answer.
+        """
+        return self._run(calls.balances(ids, at, effective_through, max_staleness))
 
     def statement(
         self,
@@ -123,13 +132,35 @@ class Client(BaseClient):
         through: Moment | None = None,
         oldest_first: bool = False,
         details: bool = False,
+        effective_after: date | None = None,
         effective_through: date | None = None,
     ) -> Iterator[Entry]:
         """Goes through an account's entries, newest first by default, and fetches pages as it needs them.
 
-        With `details`, each entry has its transfer's metadata, reference and effective date.
+        With `details`, each entry has its transfer's legs, metadata and more. With `effective_after`, only
+        the entries that are dated after that day are listed.
         """
-        return self._pages(calls.statement(account, after, through, oldest_first, details, effective_through))
+        call = calls.statement(
+            account, after, through, oldest_first, details, effective_after, effective_through
+        )
+        return (entry for page in self._pages(call) for entry in page.entries)
+
+    def statement_pages(
+        self,
+        account: int,
+        *,
+        after: Moment | None = None,
+        through: Moment | None = None,
+        oldest_first: bool = False,
+        details: bool = False,
+        effective_after: date | None = None,
+        effective_through: date | None = None,
+    ) -> Iterator[StatementPage]:
+        """The same, a page at a time. There is at least one, and each has the whole period's balances."""
+        call = calls.statement(
+            account, after, through, oldest_first, details, effective_after, effective_through
+        )
+        return self._pages(call)
 
     def changes(
         self,

@@ -194,7 +194,18 @@ def from_account(it: Any) -> Account:
 
 
 def from_entry(it: Any) -> Entry:
-    return Entry(it.timestamp, it.payer, it.id, it.amount, it.balance, **_details(it))
+    return Entry(
+        it.timestamp,
+        it.payer,
+        it.id,
+        it.amount,
+        it.balance,
+        legs=tuple(_from_legs(it.legs)),
+        reverses=optional(it, "reverses", _from_key),
+        hold=optional(it, "hold"),
+        tags=tuple(it.tags),
+        **_details(it),
+    )
 
 
 def from_change(it: Any) -> Change:

@@ -209,9 +209,24 @@ class Entry(Timestamped):
     balance: int
     """The balance afterwards."""
     metadata: str | None
-    """This and the next two are the transfer's, if details were asked for."""
+    """This and the rest are the transfer's, if details were asked for."""
     reference: str | None
     effective_at: datetime | None
+    legs: Sequence[Leg] = ()
+    reverses: TransferKey | None = None
+    hold: str | None = None
+    """If it is a capture, the id of its hold."""
+    tags: Sequence[str] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class StatementPage:
+    """Some of a period's entries, and the balances of the whole period."""
+
+    entries: Sequence[Entry]
+    opening: int
+    closing: int
+    currency: str
 
 
 @dataclass(frozen=True, slots=True)

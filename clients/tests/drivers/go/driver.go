@@ -33,6 +33,7 @@ type request struct {
 	History                                          string
 	Addresses                                        []string
 	TimeoutMs, SilenceTimeoutMs, LifetimeMs, Seconds time.Duration
+	StalenessMs                                      time.Duration
 	Account, Payer                                   uint64
 	FirstAccount, LastAccount                        *uint64
 	Accounts                                         []uint64
@@ -44,13 +45,18 @@ type request struct {
 	Legs                                             []tallydb.Leg
 	Pairs                                            [][2]uint64
 	Name, Prefix, Label, Metadata, Cursor            string
-	Day, EffectiveDay                                tallydb.Day
+	Day, AfterDay, EffectiveDay                      tallydb.Day
 	Depth                                            uint32
 	CreditLimit                                      int64
 	SweepTo                                          *uint64
 	Over, Force, Digest                              bool
 	EffectiveAt                                      time.Time
 	UntilID                                          string
+}
+
+type statementPage struct {
+	tallydb.Period
+	Entries []tallydb.Entry
 }
 
 var current atomic.Pointer[tallydb.Client]
@@ -116,13 +122,19 @@ func run(r request) (any, error) {
 		if r.Day != "" {
 			return client.BalancesThrough(ctx, r.Accounts, r.Day, r.At.Time)
 		}
+		if r.StalenessMs != 0 {
+			return client.BalancesWithin(ctx, r.Accounts, r.StalenessMs*time.Millisecond)
+		}
 		return client.Balances(ctx, r.Accounts, r.At.Time)
-	case "statement":
-		query := tallydb.StatementQuery{Account: r.Account, After: r.After.Time, Through: r.Through.Time}
+	case "statement", "statementPages":
+		query := tallydb.StatementQuery{Account: r.Account, After: r.After.Time, Through: r.Through.Time, EffectiveAfter: r.AfterDay}
 		query.OldestFirst, query.Details, query.EffectiveThrough = r.OldestFirst, r.Details, r.Day
 		entries, statement := []tallydb.Entry{}, client.Statement(query)
 		for statement.Next(ctx) {
 			entries = append(entries, statement.Entry())
+		}
+		if r.Call == "statementPages" {
+			return []statementPage{{statement.Period(), entries}}, statement.Err()
 		}
 		return entries, statement.Err()
 	case "changes":

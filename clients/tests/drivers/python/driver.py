@@ -107,12 +107,14 @@ def start(r):
         case "closePeriod":
             return client.close_period(r["id"], day)
         case "balances":
-            return client.balances(r["accounts"], at=at, effective_through=day)
-        case "statement":
+            staleness = timedelta(milliseconds=r["stalenessMs"]) if "stalenessMs" in r else None
+            return client.balances(r["accounts"], at=at, effective_through=day, max_staleness=staleness)
+        case "statement" | "statementPages":
             style = {"oldest_first": r.get("oldestFirst", False), "details": r.get("details", False)}
-            return collect(
-                client.statement(r["account"], after=after, through=through, effective_through=day, **style)
-            )
+            day_before = date.fromisoformat(r["afterDay"]) if "afterDay" in r else None
+            days = {"effective_after": day_before, "effective_through": day}
+            read = client.statement if r["call"] == "statement" else client.statement_pages
+            return collect(read(r["account"], after=after, through=through, **days, **style))
         case "changes":
             span = {"first_account": r.get("firstAccount"), "last_account": r.get("lastAccount")}
             start = {"cursor": r.get("cursor"), "since": moment(r.get("since"))}

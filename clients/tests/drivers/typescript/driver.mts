@@ -69,10 +69,13 @@ async function run(r: any): Promise<unknown> {
     case "closePeriod":
       return client.closePeriod(r.id, r.day, options);
     case "balances":
-      return client.balances(r.accounts, { ...options, at, effectiveThrough });
+      const maxStalenessMs = r.stalenessMs && Number(r.stalenessMs);
+      return client.balances(r.accounts, { ...options, at, effectiveThrough, maxStalenessMs });
     case "statement":
+    case "statementPages":
       const query = { ...options, after, through, oldestFirst: r.oldestFirst, details: r.details };
-      return collect(client.statement(r.account, { ...query, effectiveThrough }));
+      const days = { effectiveAfter: r.afterDay, effectiveThrough };
+      return collect<unknown>(client[r.call as "statement" | "statementPages"](r.account, { ...query, ...days }));
     case "changes":
       const changes = [];
       const span = { firstAccount: r.firstAccount, lastAccount: r.lastAccount };

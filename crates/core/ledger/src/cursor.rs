@@ -53,6 +53,9 @@ pub struct Cursor {
     /// Its history's oldest ancestor and its parent, each with the last moment that it shares with them.
     /// These only tell a reader that is refused how far to go back.
     ancestors: Option<[(NameHash, Timestamp); 2]>,
+    /// Where a statement's period ends. If there is one, its eight bytes follow the rest.
+    #[serde(skip)]
+    end: Option<Timestamp>,
 }
 
 /// Where a reader of the change feed or the action log starts, if not at the beginning.
@@ -84,6 +87,7 @@ impl Cursor {
             began: history.began,
             is_blank: history.is_blank,
             ancestors: history.ancestors().next().zip(history.ancestors().last()).map(Into::into),
+            end: None,
         }
     }
 
@@ -95,6 +99,16 @@ impl Cursor {
     /// The same cursor, for a reader that has used its page only up to `moment`.
     pub fn back_to(self, moment: Timestamp) -> Self {
         Self { at: self.at.min(moment), ..self }
+    }
+
+    /// The same cursor, for a statement whose period ends at `end`.
+    pub fn ending_at(self, end: Timestamp) -> Self {
+        Self { end: Some(end), ..self }
+    }
+
+    /// The cursor that points at the end of this one's period. With no end, that is this one.
+    pub fn at_end(self) -> Self {
+        Self { at: self.end.unwrap_or(self.at), ..self }
     }
 
     /// Where the cursor points in a listing of `history`. `None` is the beginning.
@@ -194,7 +208,8 @@ fn refusal(history: &History, advice: &str) -> Error {
 
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let bytes = postcard::to_allocvec(self).expect("a cursor can be encoded");
+        let mut bytes = postcard::to_allocvec(self).expect("a cursor can be encoded");
+        bytes.extend(self.end.iter().flat_map(|end| end.0.to_be_bytes()));
         write!(formatter, "{PREFIX}{}{}", hex::encode(&bytes), hex::encode(checksum(&bytes)))
     }
 }
@@ -206,7 +221,12 @@ impl FromStr for Cursor {
         let decode = || {
             let bytes = hex::decode(text.trim().strip_prefix(PREFIX)?).ok()?;
             let (body, sum) = bytes.split_last_chunk()?;
-            postcard::from_bytes(body).ok().filter(|_| checksum(body) == *sum)
+            let (cursor, rest) = postcard::take_from_bytes(body).ok()?;
+            let end = match rest {
+                [] => None,
+                end => Some(Timestamp(u64::from_be_bytes(end.try_into().ok()?))),
+            };
+            (checksum(body) == *sum).then_some(Self { end, ..cursor })
         };
         let problem =
             "is not one that a page gave out, or was cut short or changed. A time is no cursor";

@@ -172,6 +172,12 @@ impl Transfer {
         &self.metadata
     }
 
+    /// About how much room its legs, its metadata and its tags take, by which pages are bounded.
+    pub fn detail_bytes(&self) -> usize {
+        let tags = self.tags().iter().map(|tag| tag.as_str().len());
+        size_of_val(self.legs()) + self.metadata.len() + tags.sum::<usize>()
+    }
+
     pub(crate) fn memo(&self) -> Value {
         match self.extras {
             None => memo::encode_plain(&self.legs, &self.metadata),

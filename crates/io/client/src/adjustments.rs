@@ -7,9 +7,8 @@ use tally_ledger::{
     AccountId, Adjustment, Error, HoldTerms, Invalid, Leg, MAX_CAPTURES, Receipt, Status,
     TransferId, imported::ImportedLife,
 };
-use tally_types::When;
 
-use crate::{Client, Cluster, doubt::is_conflict};
+use crate::{Client, Cluster, doubt::is_conflict, moments::CheckedWhen};
 
 /// The first and only outcome of an adjustment.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,7 +54,8 @@ impl<C: Cluster> Client<C> {
             Err(receipt) => return Ok(Adjusted { receipt, terms: None }),
         };
         let asked = adjustment(placed.terms())?;
-        let captures = self.named_captures(placed.receipt.payer, hold, When::Now, MAX_CAPTURES);
+        let captures =
+            self.named_captures(placed.receipt.payer, hold, CheckedWhen::NOW, MAX_CAPTURES);
         let (terms, captures) = try_join(self.terms_now(&placed), captures).await?;
         let call = self.begin_call();
         call.conclude(call.send_adjustment(&asked, asked.after(terms, &captures)).await)

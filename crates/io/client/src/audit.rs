@@ -215,7 +215,7 @@ impl<C: Cluster> Auditor<'_, C> {
         let named = client.accounts_of(NameEntry::from_rows(&rows)?, at).await?;
         let (names, mut accounts): (Vec<_>, Vec<_>) = named.into_iter().unzip();
         if let Some(day) = query.effective_through {
-            accounts = client.redated(accounts, day, at).await?;
+            accounts = client.redated(accounts, day, self.at).await?;
         }
         let mut balance = self.empty();
         for (name, account) in names.iter().zip(accounts) {

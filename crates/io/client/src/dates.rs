@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::{
     StreamExt, TryStreamExt,
-    future::{try_join_all, try_join3},
+    future::{try_join, try_join_all, try_join4},
     stream,
 };
 use tally_ledger::{
@@ -16,7 +16,7 @@ use tally_types::{
     Head, Key, Response, Row, ScanKind, Scanned, Span, Timestamp, Value, Version, When,
 };
 
-use crate::{Client, Cluster, Via};
+use crate::{Client, Cluster, Via, moments::Moment, payments::first_row};
 
 /// The most accounts in one read by business date.
 pub const MAX_DATED_ACCOUNTS: usize = 1000;
@@ -28,11 +28,36 @@ const MAX_WAVE: usize = 128;
 /// Writes by their timestamp. Each is an amount and its cause, and those of one timestamp are in order.
 type Writes = BTreeMap<Timestamp, Vec<(i64, Option<Key>)>>;
 
-/// One account's books through a day, as of some moment.
+/// An account's entries that are dated on a run of days.
+pub(crate) struct DatedBook {
+    account: AccountId,
+    /// The day before the first, if there is a first, with its last moment.
+    after: Option<(Day, Timestamp)>,
+    /// The last day, with its last moment.
+    through: (Day, Timestamp),
+    /// What its balances start from.
+    carried: i64,
+}
+
+impl DatedBook {
+    fn has(&self, day: Day) -> bool {
+        self.after.is_none_or(|(after, _)| after < day) && day <= self.through.0
+    }
+
+    /// The last moment before its days.
+    fn eve(&self) -> Timestamp {
+        self.after.map_or(Timestamp::ZERO, |(_, eve)| eve)
+    }
+}
+
+/// A counter of what is dated on one day.
+type Tally = (Day, Key, Head);
+
+/// A [`DatedBook`] as of some moment.
 struct Dated {
     balance: i64,
-    /// The account's tallies, each with its day.
-    tallies: Vec<(Day, Key, Head)>,
+    /// All the account's tallies.
+    tallies: Vec<Tally>,
     /// The newest of the entries of format 9 that count otherwise than their commits would have them.
     corrected: Writes,
 }
@@ -63,15 +88,14 @@ impl<C: Cluster> Client<C> {
             let problem = format!("must be at most {MAX_DATED_ACCOUNTS}, with `effective_through`");
             return Err(Invalid::new("accounts", problem).into());
         }
-        let AsOf { timestamp, value: accounts } = self.balances(ids, when).await?;
-        let mut redated = self
-            .redated(accounts.iter().flatten().copied().collect(), day, timestamp)
-            .await?
-            .into_iter();
-        Ok(AsOf {
-            timestamp,
-            value: accounts.iter().map(|found| found.and_then(|_| redated.next())).collect(),
-        })
+        let read = |when| async move {
+            let (at, accounts) = self.read_accounts(ids, when).await?;
+            let found = accounts.iter().flatten().copied().collect();
+            let mut redated = self.redated(found, day, at).await?.into_iter();
+            let value = accounts.iter().map(|found| found.and_then(|_| redated.next())).collect();
+            Ok(AsOf { timestamp: at.timestamp(), value })
+        };
+        self.read_when(first_row(ids)?, when, read).await
     }
 
     /// These accounts, which were read at `at`, with their balances through `day`.
@@ -79,65 +103,96 @@ impl<C: Cluster> Client<C> {
         &self,
         accounts: Vec<Account>,
         day: Day,
-        at: Timestamp,
+        at: Moment,
     ) -> Result<Vec<Account>, Error> {
-        let end = self.calendar().await?.end_of(day);
+        let through = (day, self.calendar().await?.end_of(day));
         let redated = stream::iter(accounts).map(|account| async move {
-            let balance = self.dated(account.id, (day, end), at, 0).await?.balance;
+            let book = DatedBook { account: account.id, after: None, through, carried: 0 };
+            let balance = self.dated_balance(&book, at).await?;
             let held = i128::from(account.balance) - i128::from(account.available);
             Ok(Account { balance, available: narrow(i128::from(balance) - held)?, ..account })
         });
         redated.buffered(PARALLEL).try_collect().await.map_err(Error::at_picked_timestamp)
     }
 
-    /// Reads an account's books through `day`, whose last moment is `end`, as of `at`, with the `most` newest of its corrected entries.
-    async fn dated(
+    /// The book of the days after one and through another. It starts from the balance that the earlier days had at `at`.
+    pub(crate) async fn dated_book(
         &self,
-        id: AccountId,
-        (day, end): (Day, Timestamp),
-        at: Timestamp,
-        most: usize,
-    ) -> Result<Dated, Error> {
-        let ended = at.min(end);
-        let reads = try_join3(
-            self.read_account(id, When::At(ended)),
-            self.tallies(id, at),
-            self.corrections(id, day, at, most),
-        );
-        let (then, tallies, (correction, corrected)) = reads.await?;
-        let undated = match then.value {
-            None => 0,
-            Some(then) if tallies.iter().all(|(.., head)| head.written <= ended) => {
-                i128::from(then.balance) - total(&tallies, Day::LAST)
-            }
-            Some(then) => {
-                i128::from(then.balance) - total(&self.tallies(id, ended).await?, Day::LAST)
-            }
-        };
-        Ok(Dated {
-            balance: narrow(undated + total(&tallies, day) + correction)?,
-            tallies,
-            corrected,
-        })
+        account: AccountId,
+        (after, through): (Option<Day>, Day),
+        at: Moment,
+    ) -> Result<DatedBook, Error> {
+        let calendar = self.calendar().await?;
+        let with_end = |day| (day, calendar.end_of(day));
+        let mut book = DatedBook { account, after: None, through: with_end(through), carried: 0 };
+        if let Some(after) = after.map(with_end) {
+            book.carried = self.dated_balance(&DatedBook { through: after, ..book }, at).await?;
+            book.after = Some(after);
+        }
+        Ok(book)
     }
 
-    async fn tallies(&self, id: AccountId, at: Timestamp) -> Result<Vec<(Day, Key, Head)>, Error> {
+    /// A book's balance as of `at`.
+    pub(crate) async fn dated_balance(&self, book: &DatedBook, at: Moment) -> Result<i64, Error> {
+        match at.timestamp() {
+            Timestamp::ZERO => Ok(book.carried),
+            _ => Ok(self.dated(book, at, 0).await?.balance),
+        }
+    }
+
+    /// Reads a book as of `at`, with the `most` newest of its corrected entries.
+    async fn dated(&self, book: &DatedBook, at: Moment, most: usize) -> Result<Dated, Error> {
+        let (id, ended, eve) =
+            (book.account, at.or_earlier(book.through.1), at.or_earlier(book.eve()));
+        let before =
+            async { if book.after.is_some() { self.total_at(id, eve).await } else { Ok(0) } };
+        let reads = try_join4(
+            self.total_at(id, ended),
+            before,
+            self.tallies(id, at),
+            self.corrections(book, at.timestamp(), most),
+        );
+        let (then, before, tallies, (correction, corrected)) = reads.await?;
+        let (dated_then, dated_before) =
+            try_join(self.back_to(id, &tallies, ended), self.back_to(id, &tallies, eve)).await?;
+        let undated =
+            (i128::from(then) - total(&dated_then)) - (i128::from(before) - total(&dated_before));
+        let own = total(tallies.iter().filter(|(day, ..)| book.has(*day)));
+        let balance = narrow(i128::from(book.carried) + undated + own + correction)?;
+        Ok(Dated { balance, tallies, corrected })
+    }
+
+    async fn tallies(&self, id: AccountId, at: Moment) -> Result<Vec<Tally>, Error> {
         let mut tallies = Vec::new();
         let keep = |key: Key, head| {
             dates::parse_tally(&key).map(|(_, day)| tallies.push((day, key, head)))
         };
-        self.visit_rows(dates::tallies_of(id), at, keep).await?;
+        self.visit_rows(dates::tallies_of(id), at.timestamp(), keep).await?;
         Ok(tallies)
     }
 
-    /// What an account's corrections add to its balance through `day`, and the `most` newest that add anything.
-    async fn corrections(
+    /// An account's tallies at `at`, given them at a `later` moment.
+    async fn back_to(
         &self,
         id: AccountId,
-        day: Day,
+        later: &[Tally],
+        at: Moment,
+    ) -> Result<Vec<Tally>, Error> {
+        match at.timestamp() {
+            Timestamp::ZERO => Ok(Vec::new()),
+            at if later.iter().all(|(.., head)| head.written <= at) => Ok(later.to_vec()),
+            _ => self.tallies(id, at).await,
+        }
+    }
+
+    /// What an account's corrections add to a book's balance, and the `most` newest that add anything.
+    async fn corrections(
+        &self,
+        book: &DatedBook,
         at: Timestamp,
         most: usize,
     ) -> Result<(i128, Writes), Error> {
+        let (id, after, (last, _)) = (book.account, book.after.map(|(day, _)| day), book.through);
         let Response::Row { at: complete, head: mark } = self.call(Correction::barrier(id)).await?
         else {
             return Err(Error::Unintelligible);
@@ -145,8 +200,10 @@ impl<C: Cluster> Client<C> {
         let (mut sum, mut newest) = (0, Writes::new());
         let count = |_, head: Head| {
             let correction = Correction::from_value(&head.row.ok_or(Error::Unintelligible)?.value)?;
-            if correction.change(day, at) != 0 {
-                sum += correction.change(day, at);
+            let change =
+                correction.change(last, at) - after.map_or(0, |day| correction.change(day, at));
+            if change != 0 {
+                sum += change;
                 newest
                     .entry(correction.timestamp)
                     .or_default()
@@ -156,7 +213,7 @@ impl<C: Cluster> Client<C> {
             Ok(())
         };
         if mark.row.is_some() {
-            self.visit_rows(Correction::span(id, day), complete, count).await?;
+            self.visit_rows(Correction::span(id, after.unwrap_or(last)), complete, count).await?;
         }
         Ok((sum, newest))
     }
@@ -180,57 +237,59 @@ impl<C: Cluster> Client<C> {
         Ok(())
     }
 
-    /// As [`Self::versions`], for an account that had only the entries that are dated up to `day`.
+    /// As [`Self::history_of`], for an account that had only the entries of a `book`.
     ///
-    /// After that day's end, those are the entries of its tallies up to the day. Before, they are all the
-    /// account's own, but for those of its later tallies.
+    /// While its days last, those are all the account's own, but for those of the other days' tallies. Before and
+    /// afterwards, they are the entries of its own days' tallies.
     pub(crate) async fn dated_versions(
         &self,
-        id: AccountId,
-        day: Day,
-        (after, at): (Timestamp, Timestamp),
+        book: &DatedBook,
+        (after, at): (Timestamp, Moment),
         limit: u32,
     ) -> Result<(Vec<Version>, Option<Timestamp>), Error> {
-        let end = self.calendar().await?.end_of(day);
         let Dated { balance, tallies, mut corrected } =
-            self.dated(id, (day, end), at, limit as usize).await?;
-        let (up_to, later) = tallies.split_at(tallies.partition_point(|(dated, ..)| *dated <= day));
-        let (ended, since) = (at.min(end), after.max(end));
-        let mut writes = corrected.split_off(&since.next());
-        self.add_newest(up_to, since, limit, &mut writes).await?;
-        let room = limit - writes.len() as u32;
-        if room == 0 || ended <= after {
-            let next = writes.keys().next().filter(|_| room == 0).map(|oldest| oldest.previous());
-            return Ok((as_versions(writes, balance)?, next));
-        }
-        let (own, next) = self.history_of(keys::account(id), (after, ended), room).await?;
-        let since = own.last().map_or(at, |oldest| oldest.head.written.previous());
-        let later = match later.iter().all(|(.., head)| head.written <= ended) || own.is_empty() {
-            true => later.to_vec(),
-            false => Vec::from_iter(
-                self.tallies(id, ended).await?.into_iter().filter(|(dated, ..)| *dated > day),
-            ),
+            self.dated(book, at, limit as usize).await?;
+        let (id, eve, end) = (book.account, book.eve().max(after), book.through.1.max(after));
+        let tallies_at = async |at, are_own| {
+            let all = self.back_to(id, &tallies, at).await?.into_iter();
+            Ok::<_, Error>(Vec::from_iter(all.filter(|(day, ..)| book.has(*day) == are_own)))
         };
-        self.add_newest(&later, since, limit, &mut corrected).await?;
-        for version in own {
-            let postdated = corrected.remove(&version.head.written).unwrap_or_default();
-            let postdated =
-                tally_types::Set::from_iter(postdated.into_iter().map(|(_, cause)| cause));
-            let written = version.head.written;
-            let kept = in_order(version).map(|(amount, cause)| {
-                (if postdated.contains(&cause) { 0 } else { amount }, cause)
-            });
-            writes.insert(written, kept.collect());
+        let mut writes = corrected.split_off(&end.next());
+        let mut foreign = corrected.split_off(&eve.next());
+        self.add_newest(&tallies_at(at, true).await?, (end, at), limit, &mut writes).await?;
+
+        let (ended, mut next) = (at.or_earlier(end), None);
+        let room = |writes: &Writes| limit - writes.len() as u32;
+        if room(&writes) > 0 && ended.timestamp() > eve {
+            let (mut own, older) =
+                self.history_of(keys::account(id), (eve, ended), room(&writes)).await?;
+            own.retain(|version| version.head.written > eve);
+            if let Some(oldest) = own.last() {
+                let stretch = (oldest.head.written.previous(), ended);
+                let others = tallies_at(ended, false).await?;
+                self.add_newest(&others, stretch, limit, &mut foreign).await?;
+            }
+            writes.extend(own.into_iter().map(|version| without(version, &mut foreign)));
+            next = older.filter(|older| *older > eve);
+        }
+        if next.is_none() && room(&writes) > 0 && eve > after {
+            let (eve, mut early) = (at.or_earlier(eve), corrected.split_off(&after.next()));
+            let own = tallies_at(eve, true).await?;
+            self.add_newest(&own, (after, eve), room(&writes), &mut early).await?;
+            writes.append(&mut early);
+        }
+        if room(&writes) == 0 {
+            next = writes.keys().next().map(|oldest| oldest.previous());
         }
         Ok((as_versions(writes, balance)?, next))
     }
 
-    /// Adds the writes of these `tallies` above `after` to `newest`, and keeps the `limit` newest timestamps. This is a
+    /// Adds the writes of these `tallies`, which were read at `at`, above `after` to `newest`, and keeps the `limit` newest timestamps. This is a
     /// merge of their histories, which reads no tally that has nothing new enough.
     async fn add_newest(
         &self,
-        tallies: &[(Day, Key, Head)],
-        after: Timestamp,
+        tallies: &[Tally],
+        (after, at): (Timestamp, Moment),
         limit: u32,
         newest: &mut Writes,
     ) -> Result<(), Error> {
@@ -248,8 +307,8 @@ impl<C: Cluster> Client<C> {
                 return Ok(());
             }
             let next = unread.split_off(unread.len().saturating_sub(wave));
-            let reads =
-                (0..next.len()).map(|i| self.last_versions(next[i].1, (after, next[i].0), limit));
+            let reads = (0..next.len())
+                .map(|i| self.last_versions(next[i].1, (after, at.or_earlier(next[i].0)), limit));
             for version in try_join_all(reads).await?.into_iter().flatten() {
                 newest.entry(version.head.written).or_default().extend(in_order(version));
             }
@@ -261,13 +320,14 @@ impl<C: Cluster> Client<C> {
     async fn last_versions(
         &self,
         key: &Key,
-        (after, at): (Timestamp, Timestamp),
+        (after, newest): (Timestamp, Moment),
         limit: u32,
     ) -> Result<Vec<Version>, Error> {
-        let (mut all, mut from) = (Vec::new(), Some(at));
+        let (mut all, mut from) = (Vec::new(), Some(newest.timestamp()));
         while let Some(at) = from.filter(|at| *at > after && all.len() < limit as usize) {
-            let (page, next) =
-                self.history_of(key.clone(), (after, at), limit - all.len() as u32).await?;
+            let (page, next) = self
+                .history_of(key.clone(), (after, newest.or_earlier(at)), limit - all.len() as u32)
+                .await?;
             all.extend(page.into_iter().filter(|version| version.head.written > after));
             from = next;
         }
@@ -275,10 +335,18 @@ impl<C: Cluster> Client<C> {
     }
 }
 
-/// The sum of the tallies up to the day `last`.
-fn total(tallies: &[(Day, Key, Head)], last: Day) -> i128 {
-    let rows = tallies.iter().filter(|(day, ..)| *day <= last).flat_map(|(.., head)| &head.row);
-    rows.map(|row| i128::from(row.total)).sum()
+fn total<'a>(tallies: impl IntoIterator<Item = &'a Tally>) -> i128 {
+    tallies.into_iter().flat_map(|(.., head)| &head.row).map(|row| i128::from(row.total)).sum()
+}
+
+/// A version's timestamp and its writes, of which those that are among the `foreign` move nothing.
+fn without(version: Version, foreign: &mut Writes) -> (Timestamp, Vec<(i64, Option<Key>)>) {
+    let written = version.head.written;
+    let foreign = foreign.remove(&written).into_iter().flatten();
+    let foreign = tally_types::Set::from_iter(foreign.map(|(_, cause)| cause));
+    let kept = in_order(version)
+        .map(|(amount, cause)| (if foreign.contains(&cause) { 0 } else { amount }, cause));
+    (written, kept.collect())
 }
 
 fn narrow(balance: i128) -> Result<i64, Invalid> {

@@ -11,9 +11,14 @@ use tally_ledger::{
     Hold, HoldEnding, HoldTerms, MAX_CAPTURES, Placed, Portion, Reason, Receipt, Reference, Status,
     Transfer, TransferId, TransferKey, keys, metadata_from_response, metadata_request,
 };
-use tally_types::{Key, Position, Response, ScanKind, Span, Timestamp, When};
+use tally_types::{Key, Position, Response, ScanKind, Span, When};
 
-use crate::{Client, Cluster, Via, doubt::is_conflict};
+use crate::{
+    Client, Cluster, Via,
+    doubt::is_conflict,
+    moments::{CheckedWhen, Moment},
+    statements::row_of,
+};
 
 /// Captures and voids, with their outcomes.
 type Endings = Vec<(HoldEnding, Receipt)>;
@@ -98,8 +103,8 @@ impl<C: Cluster> Client<C> {
     pub(crate) async fn standing(&self, old: &HoldTerms) -> Result<(HoldTerms, Endings), Error> {
         let TransferKey { payer, id } = old.hold().transfer().key();
         let read = async {
-            let then = When::At(self.account_exists(payer, When::Now).await?.timestamp);
-            let terms = self.call(HoldTerms::request(payer, &id, then));
+            let then = CheckedWhen::from(self.fix_past(payer, CheckedWhen::NOW).await?);
+            let terms = self.call(HoldTerms::request(payer, &id, then.get()));
             try_join(terms, self.named_captures(payer, &id, then, MAX_CAPTURES)).await
         };
         let (terms, captures) = read.await.map_err(Error::at_picked_timestamp)?;
@@ -120,7 +125,7 @@ impl<C: Cluster> Client<C> {
             return Ok(Ok(placed));
         }
         // A decline needs a timestamp at which it is true, and only a read can fix one.
-        let timestamp = self.account_exists(account, When::Now).await?.timestamp;
+        let timestamp = self.fix_past(account, CheckedWhen::NOW).await?.timestamp();
         let status = Status::Declined { account, reason: Reason::UnknownHold };
         Ok(self.placed(account, id).await?.filter(held).ok_or(Receipt {
             payer: account,
@@ -165,12 +170,12 @@ impl<C: Cluster> Client<C> {
         if reason == Reason::HoldExpired || !ending.is_rest() || first.is_rest() {
             return Ok(receipt);
         }
-        let (hold, then) = (ending.hold().transfer().id(), receipt.timestamp);
-        let earlier = self.named_captures(receipt.payer, hold, When::At(then), MAX_CAPTURES);
+        let (hold, then) = (ending.hold().transfer().id(), Moment::from(&receipt));
+        let earlier = self.named_captures(receipt.payer, hold, then.into(), MAX_CAPTURES);
         let (earlier, last) = try_join(earlier, self.last_endings(receipt.payer, hold, then))
             .await
             .map_err(Error::after_decline)?;
-        let had_ended = HoldEnding::explain(then, &last) != Reason::HoldExpired;
+        let had_ended = HoldEnding::explain(receipt.timestamp, &last) != Reason::HoldExpired;
         if had_ended || ending.after(first.terms().clone(), &earlier).taken() != first.taken() {
             return Err(Error::IdConflict(Difference::Capture));
         }
@@ -184,8 +189,9 @@ impl<C: Cluster> Client<C> {
         hold: &TransferId,
         receipt: &mut Receipt,
     ) -> Result<(), Error> {
+        let then = Moment::from(&*receipt);
         if let Status::Declined { reason: reason @ Reason::HoldExpired, .. } = &mut receipt.status {
-            let endings = self.last_endings(receipt.payer, hold, receipt.timestamp).await?;
+            let endings = self.last_endings(receipt.payer, hold, then).await?;
             *reason = HoldEnding::explain(receipt.timestamp, &endings);
         }
         Ok(())
@@ -198,20 +204,21 @@ impl<C: Cluster> Client<C> {
         id: &TransferId,
         when: When,
     ) -> Result<AsOf<Option<FoundHold>>, Error> {
-        let read = self.hold_so_far(account, id, when).await?;
-        if read.value.is_some() {
-            return Ok(read);
-        }
-        // A decline need not pass the account's row, so one could still be dated before the read.
-        // A scan of the id, though it asks for nothing, waits until that is no longer so.
-        let (key, at) = (keys::transfer(account, id), read.timestamp);
-        let end = Position::of(Key::concat(&[&key, &[0]]));
-        let span = Span { start: Position::of(key), end };
-        let again = async {
-            self.scan(span, at, ScanKind::Commits(at), Via::Route).await?;
-            self.hold_so_far(account, id, When::At(at)).await
+        let find = |when| async move {
+            let (at, mut value) = self.hold_so_far(account, id, when).await?;
+            let timestamp = at.timestamp();
+            if value.is_none() {
+                // A decline need not pass the account's row, so one could still be dated before the read.
+                // A scan of the id, though it asks for nothing, waits until that is no longer so.
+                let key = keys::transfer(account, id);
+                let end = Position::of(Key::concat(&[&key, &[0]]));
+                let span = Span { start: Position::of(key), end };
+                self.scan(span, timestamp, ScanKind::Commits(timestamp), Via::Route).await?;
+                (_, value) = self.hold_so_far(account, id, at.into()).await?;
+            }
+            Ok(AsOf { timestamp, value })
         };
-        again.await.map_err(|error| error.at_timestamp(matches!(when, When::At(_))))
+        self.read_when(row_of(account), when, find).await
     }
 
     /// Looks up a hold as it is now. This is quicker than [`Self::find_hold`] to find none, since
@@ -221,7 +228,8 @@ impl<C: Cluster> Client<C> {
         account: AccountId,
         id: &TransferId,
     ) -> Result<Option<AsOf<FoundHold>>, Error> {
-        Ok(self.hold_so_far(account, id, When::Now).await?.transpose())
+        let (at, value) = self.hold_so_far(account, id, CheckedWhen::NOW).await?;
+        Ok(AsOf { timestamp: at.timestamp(), value }.transpose())
     }
 
     /// As [`Self::find_hold`], but a hold that is not found may yet be declined before that moment.
@@ -229,18 +237,12 @@ impl<C: Cluster> Client<C> {
         &self,
         account: AccountId,
         id: &TransferId,
-        when: When,
-    ) -> Result<AsOf<Option<FoundHold>>, Error> {
+        when: CheckedWhen,
+    ) -> Result<(Moment, Option<FoundHold>), Error> {
         // Once the account is read, no hold that debits it can come at or below the read's timestamp.
-        let timestamp = self.account_exists(account, when).await?.timestamp;
-        if let When::At(at) = when {
-            self.check_moment_near(Position::of(keys::account(account)), "at", at).await?;
-        }
-        let Some(placed) = self.placed(account, id).await? else {
-            return Ok(AsOf { timestamp, value: None });
-        };
-        let value = self.hold_as_of(placed, account, timestamp).await?;
-        Ok(AsOf { timestamp, value })
+        let at = self.fix_past(account, when).await?;
+        let Some(placed) = self.placed(account, id).await? else { return Ok((at, None)) };
+        Ok((at, self.hold_as_of(placed, account, at).await?))
     }
 
     /// What had become of a hold by `at`, at which the account `read` has been read.
@@ -248,7 +250,7 @@ impl<C: Cluster> Client<C> {
         &self,
         placed: Placed,
         read: AccountId,
-        at: Timestamp,
+        at: Moment,
     ) -> Result<Option<FoundHold>, Error> {
         let TransferKey { payer, id } = placed.hold.transfer().key();
         // Every step of a hold that commits writes the payer's row. Once that is read, none can
@@ -256,17 +258,17 @@ impl<C: Cluster> Client<C> {
         // A tenant cannot read an outsider's row. It need not, since a step that passes `read` by has
         // an id, and so is in the count of captures.
         if read != payer && self.reaches(payer) {
-            self.account_exists(payer, When::At(at)).await.map_err(Error::at_picked_timestamp)?;
+            self.fix_past(payer, at).await.map_err(Error::at_picked_timestamp)?;
         }
-        let named = self.named_captures(payer, &id, When::At(at), MAX_CAPTURES);
+        let named = self.named_captures(payer, &id, at.into(), MAX_CAPTURES);
         let terms = self
-            .call(HoldTerms::request(payer, &id, When::At(at)))
+            .call(HoldTerms::request(payer, &id, When::At(at.timestamp())))
             .map_err(Error::at_picked_timestamp);
         let (mut endings, unnamed, terms) =
             try_join3(named, self.unnamed_endings(payer, &id), terms).await?;
         endings.extend(unnamed);
         let terms = placed.terms().as_read(terms)?;
-        Ok(placed.as_of(at, terms, &endings))
+        Ok(placed.as_of(at.timestamp(), terms, &endings))
     }
 
     /// Looks up the hold that was placed with this reference, as it is now.
@@ -290,9 +292,9 @@ impl<C: Cluster> Client<C> {
         let Some(placed) = self.placed(payer, &id).await? else { return Ok(None) };
         // Release 0.1.0 let another write have the same id under this account, so it is not looked up there.
         let account = placed.hold.transfer().legs()[0].account;
-        let timestamp = self.account_exists(account, When::Now).await?.timestamp;
-        let value = self.hold_as_of(placed, account, timestamp).await?;
-        Ok(AsOf { timestamp, value }.transpose())
+        let at = self.fix_past(account, CheckedWhen::NOW).await?;
+        let value = self.hold_as_of(placed, account, at).await?;
+        Ok(AsOf { timestamp: at.timestamp(), value }.transpose())
     }
 
     pub(crate) async fn placed(
@@ -308,12 +310,12 @@ impl<C: Cluster> Client<C> {
         &self,
         payer: AccountId,
         id: &TransferId,
-        through: Timestamp,
+        through: Moment,
     ) -> Result<Endings, Error> {
         // Every ending writes the payer's row. Once that is read, not even a slow clock can date
         // one before `through`.
-        self.account_exists(payer, When::At(through)).await.map_err(Error::at_picked_timestamp)?;
-        let named = self.named_captures(payer, id, When::At(through), 1);
+        self.fix_past(payer, through).await.map_err(Error::at_picked_timestamp)?;
+        let named = self.named_captures(payer, id, through.into(), 1);
         let (named, unnamed) = try_join(named, self.unnamed_endings(payer, id)).await?;
         Ok([named, unnamed].concat())
     }
@@ -332,10 +334,10 @@ impl<C: Cluster> Client<C> {
         &self,
         payer: AccountId,
         id: &TransferId,
-        when: When,
+        when: CheckedWhen,
         most: u32,
     ) -> Result<Endings, Error> {
-        let counted = self.call(HoldEnding::count_captures(payer, id, when)).await;
+        let counted = self.call(HoldEnding::count_captures(payer, id, when.get())).await;
         let Response::Row { head, .. } = counted.map_err(Error::at_picked_timestamp)? else {
             return Err(Error::Unintelligible);
         };

@@ -3,11 +3,13 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use tally_ledger::user_keys::{Commit, Ending, KeyRange, keys};
 use tally_ledger::{AsOf, Error, Invalid, MAX_PAGE};
-use tally_types::{
-    DataRequest, Order, Position, RangeRequest, Response, ScanKind, Scanned, Timestamp, When,
-};
+use tally_types::{Order, Position, ScanKind, Scanned, Timestamp, When};
 
-use crate::{Client, Cluster, Via, cluster::WINDOW};
+use crate::{
+    Client, Cluster, Via,
+    cluster::WINDOW,
+    moments::{CheckedWhen, Moment},
+};
 
 /// A page goes on into the next range only while it is smaller than this.
 const PAGE_BYTES: usize = 1 << 20;
@@ -26,29 +28,19 @@ pub struct Page {
 impl<C: Cluster> Client<C> {
     /// Reads a key.
     pub async fn get(&self, key: &[u8], when: When) -> Result<AsOf<Option<Vec<u8>>>, Error> {
-        let read = self.read_key(key, when).await?;
-        if let When::At(at) = when {
-            self.refuse_keys_in_gap(Position::of(keys::row(key)?), at).await?;
-        }
-        Ok(read)
+        let near = Position::of(keys::row(key)?);
+        let (at, value) = self.read_when(near, when, |when| self.read_key(key, when)).await?;
+        Ok(AsOf { timestamp: at.timestamp(), value })
     }
 
-    async fn refuse_keys_in_gap(&self, position: Position, at: Timestamp) -> Result<(), Error> {
-        self.refuse_gap(&*self.history_from(position, Via::Route).await?, "at", at)
-    }
-
-    /// As [`Self::get`], at a moment that is known to be of this history.
+    /// As [`Self::get`], as a step of another read.
     pub(crate) async fn read_key(
         &self,
         key: &[u8],
-        when: When,
-    ) -> Result<AsOf<Option<Vec<u8>>>, Error> {
-        let Response::Row { at, head } =
-            self.call(DataRequest::Read { key: keys::row(key)?, when }).await?
-        else {
-            return Err(Error::Unintelligible);
-        };
-        Ok(AsOf { timestamp: at, value: head.row.map(|row| row.value.to_vec()) })
+        when: CheckedWhen,
+    ) -> Result<(Moment, Option<Vec<u8>>), Error> {
+        let (at, head) = self.read_row(keys::row(key)?, when).await?;
+        Ok((at, head.row.map(|row| row.value.to_vec())))
     }
 
     /// Reads keys at one moment, in the order given.
@@ -58,57 +50,51 @@ impl<C: Cluster> Client<C> {
         when: When,
     ) -> Result<AsOf<Vec<Option<Vec<u8>>>>, Error> {
         let first = keys.first().ok_or_else(|| Invalid::new("keys", "must not be empty"))?;
-        let AsOf { timestamp, value } = self.get(first, when).await?;
+        let near = Position::of(self::keys::row(first)?);
+        let (at, value) = self.read_when(near, when, |when| self.read_key(first, when)).await?;
         let mut values = vec![value];
-        let read = match self.read_rest(keys, timestamp, WINDOW, &mut values).await {
-            Err(Error::Overloaded) => {
-                self.read_rest(keys, timestamp, NARROW_WINDOW, &mut values).await
-            }
+        let read = match self.read_rest(keys, at, WINDOW, &mut values).await {
+            Err(Error::Overloaded) => self.read_rest(keys, at, NARROW_WINDOW, &mut values).await,
             read => read,
         };
         // The first read has shown that a node accepts the timestamp, whoever supplied it.
         read.map_err(Error::at_picked_timestamp)?;
-        Ok(AsOf { timestamp, value: values })
+        Ok(AsOf { timestamp: at.timestamp(), value: values })
     }
 
     /// Reads the keys that have no values yet, a `window` of them at a time.
     async fn read_rest(
         &self,
         keys: &[Vec<u8>],
-        at: Timestamp,
+        at: Moment,
         window: usize,
         values: &mut Vec<Option<Vec<u8>>>,
     ) -> Result<(), Error> {
         let rest =
-            stream::iter(values.len()..keys.len()).map(|i| self.read_key(&keys[i], When::At(at)));
+            stream::iter(values.len()..keys.len()).map(|i| self.read_key(&keys[i], at.into()));
         let mut rest = rest.buffered(window);
-        while let Some(read) = rest.try_next().await? {
-            values.push(read.value);
+        while let Some((_, value)) = rest.try_next().await? {
+            values.push(value);
         }
         Ok(())
     }
 
     /// A timestamp above every commit acknowledged so far, from the range where `range` starts.
     pub async fn snapshot(&self, range: &KeyRange) -> Result<Timestamp, Error> {
-        let start = range.span()?.unwrap_or_else(keys::span).start;
-        match self.call(RangeRequest::Clock(start)).await? {
-            Response::Clock(interval) => Ok(interval.latest),
-            _ => Err(Error::Unintelligible),
-        }
+        Ok(self.present_at(start_of(range)?).await?.timestamp())
     }
 
     /// Reads the first `limit` keys of a range as of `at`, or fewer if they pass about a megabyte.
     pub async fn page(&self, range: &KeyRange, at: Timestamp, limit: u32) -> Result<Page, Error> {
-        let page = self.read_page(range, at, limit).await?;
-        self.refuse_keys_in_gap(range.span()?.unwrap_or_else(keys::span).start, at).await?;
-        Ok(page)
+        let read = |at| self.read_page(range, at, limit);
+        Ok(self.read_at(start_of(range)?, Some(at), read).await?.value)
     }
 
-    /// As [`Self::page`], at a moment that is known to be of this history.
+    /// As [`Self::page`], as a step of another read.
     pub(crate) async fn read_page(
         &self,
         range: &KeyRange,
-        at: Timestamp,
+        at: Moment,
         limit: u32,
     ) -> Result<Page, Error> {
         if !(1..=MAX_PAGE).contains(&limit) {
@@ -119,7 +105,9 @@ impl<C: Cluster> Client<C> {
         let (mut items, mut bytes, mut rest) = (Vec::new(), 0, range.span()?);
         while let Some(span) = rest.take_if(|_| bytes < PAGE_BYTES) {
             let kind = ScanKind::Rows(limit - items.len() as u32);
-            let (Scanned::Rows(rows), more) = self.scan(span, at, kind, Via::Route).await? else {
+            let (Scanned::Rows(rows), more) =
+                self.scan(span, at.timestamp(), kind, Via::Route).await?
+            else {
                 return Err(Error::Unintelligible);
             };
             for (key, head) in rows {
@@ -161,4 +149,9 @@ impl<C: Cluster> Client<C> {
     pub async fn split_at_key(&self, key: &[u8]) -> Result<(), Error> {
         self.send_order(Order::Split(Position::of(keys::row(key)?)), None).await
     }
+}
+
+/// Where a range of keys begins.
+pub(crate) fn start_of(range: &KeyRange) -> Result<Position, Invalid> {
+    Ok(range.span()?.unwrap_or_else(keys::span).start)
 }

@@ -5,10 +5,12 @@
 //! wrong unit.
 
 use chrono::{DateTime, SecondsFormat};
-use tally_ledger::{AsOf, BusinessDate, Day, Error, Invalid, keys, wrong_unit};
-use tally_types::{Position, Timestamp};
+use tally_ledger::{
+    AsOf, BusinessDate, Cursor, Day, Error, Invalid, Listing, Receipt, keys, wrong_unit,
+};
+use tally_types::{DataRequest, Head, Key, Position, Response, Timestamp, When};
 
-use crate::{Client, Cluster, Via};
+use crate::{Client, Cluster, Via, reservations::Sighting};
 
 const MOMENT_FORMATS: &str =
     "nanoseconds since 1970, or an RFC 3339 time such as 2027-01-04T09:30:00Z";
@@ -72,7 +74,8 @@ pub(crate) fn spell(moment: Timestamp) -> String {
     time.to_rfc3339_opts(SecondsFormat::Nanos, true)
 }
 
-/// The moment of a snapshot. Only [`Client::read_at`] makes one, so a read that takes one cannot forget the check.
+/// A moment at which the books may be read. Only this module makes one: of a timestamp that it checks, or of one
+/// that the cluster has given. So a read that takes one cannot forget the check.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Moment(Timestamp);
 
@@ -87,24 +90,99 @@ impl Moment {
     }
 }
 
+impl From<&Receipt> for Moment {
+    fn from(receipt: &Receipt) -> Self {
+        Self(receipt.timestamp)
+    }
+}
+
+impl From<&Sighting> for Moment {
+    fn from(sighting: &Sighting) -> Self {
+        Self(sighting.at)
+    }
+}
+
+/// A [`When`] that is a [`Moment`], or that leaves the choice to the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct CheckedWhen(When);
+
+impl CheckedWhen {
+    pub const NOW: Self = Self(When::Now);
+
+    pub fn get(self) -> When {
+        self.0
+    }
+
+    /// The moment, if it is fixed already.
+    pub fn moment(self) -> Option<Moment> {
+        if let When::At(at) = self.0 { Some(Moment(at)) } else { None }
+    }
+}
+
+impl From<Moment> for CheckedWhen {
+    fn from(moment: Moment) -> Self {
+        Self(When::At(moment.0))
+    }
+}
+
 impl<C: Cluster> Client<C> {
-    /// Runs `read` at `chosen`, or else at a moment that the range at `near` picks. A chosen moment is
-    /// checked once the read has its answer, since that may have waited through a restore.
+    /// Runs `read`, which needs only the range at `near`. A moment that the caller chose is checked once the read has its
+    /// answer, since that may have waited through a restore. The check also explains a refusal better than a node can.
+    pub(crate) async fn read_when<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        near: Position,
+        when: When,
+        read: impl FnOnce(CheckedWhen) -> F,
+    ) -> Result<T, Error> {
+        let read = read(CheckedWhen(when)).await;
+        let When::At(at) = when else { return read.map_err(Error::at_picked_timestamp) };
+        if matches!(read, Ok(_) | Err(Error::Invalid(_))) {
+            // Boxed, so that the future of a plain read stays small.
+            Box::pin(self.check_moment_near(near, "at", at)).await?;
+        }
+        read
+    }
+
+    /// The same at `chosen`, or else at a moment that the range at `near` picks.
     pub(crate) async fn read_at<T, F: Future<Output = Result<T, Error>>>(
         &self,
         near: Position,
         chosen: Option<Timestamp>,
         read: impl FnOnce(Moment) -> F,
     ) -> Result<AsOf<T>, Error> {
-        let at = match chosen {
-            Some(at) => at,
-            None => self.clock_at(near.clone()).await?.latest,
+        let when = chosen.map_or(When::Now, When::At);
+        let read = |_| async {
+            let at = match chosen {
+                Some(at) => Moment(at),
+                None => self.present_at(near.clone()).await?,
+            };
+            Ok(AsOf { timestamp: at.0, value: read(at).await? })
         };
-        let value = read(Moment(at)).await.map_err(|error| error.at_timestamp(chosen.is_some()))?;
-        if chosen.is_some() {
-            self.check_moment_near(near, "at", at).await?;
-        }
-        Ok(AsOf { timestamp: at, value })
+        self.read_when(near.clone(), when, read).await
+    }
+
+    /// A moment after every commit acknowledged so far, by the clock of the range at `position`.
+    pub(crate) async fn present_at(&self, position: Position) -> Result<Moment, Error> {
+        Ok(Moment(self.clock_at(position).await?.latest))
+    }
+
+    /// Reads a row. From then on, it does not change at or below the moment that this returns.
+    pub(crate) async fn read_row(
+        &self,
+        key: Key,
+        when: impl Into<CheckedWhen>,
+    ) -> Result<(Moment, Head), Error> {
+        seen(self.call(DataRequest::Read { key, when: when.into().0 }).await?)
+    }
+
+    /// Where the statement that gave a `cursor` ends, whose row is at `position`.
+    pub(crate) async fn end_of(
+        &self,
+        cursor: Option<Cursor>,
+        position: Position,
+    ) -> Result<Option<Moment>, Error> {
+        let end = self.moment_of(cursor.map(Cursor::at_end), Listing::Entries, position).await?;
+        Ok(end.map(Moment))
     }
 
     /// When the [books began](tally_types::History::began).
@@ -128,6 +206,12 @@ impl<C: Cluster> Client<C> {
         refuse_before(history.began, field, moment)?;
         self.refuse_gap(&history, field, moment)
     }
+}
+
+/// Reads the answer to a read of a row.
+pub(crate) fn seen(response: Response) -> Result<(Moment, Head), Error> {
+    let Response::Row { at, head } = response else { return Err(Error::Unintelligible) };
+    Ok((Moment(at), head))
 }
 
 #[test]

@@ -11,6 +11,7 @@ use tally_types::{DataRequest, ReservationIndex, Response, Timestamp, When};
 
 use crate::{
     Client, Cluster,
+    moments::Moment,
     reservations::Sighting,
     statements::{check_limit, row_of},
 };
@@ -47,11 +48,11 @@ impl<C: Cluster> Client<C> {
         if head.row.is_none() {
             return Ok(AsOf { timestamp: at, value: None });
         }
-        let newest = |Sighting { at, head }: &Sighting, index: Option<&ReservationIndex>| {
+        let newest = |seen @ Sighting { at, head }: &Sighting, index: Option<&ReservationIndex>| {
             let in_force = head.row.iter().flat_map(|row| row.reserved.in_force(*at, index));
             let placings = in_force.rev().map(|reservation| reservation.since);
             let placings = placings.filter(|since| cursor.is_none_or(|cursor| *since <= cursor));
-            (*at, highest(placings, limit as usize + 1))
+            (Moment::from(seen), highest(placings, limit as usize + 1))
         };
         let key = keys::account(account);
         let (at, placings) = self.with_index((&key, Sighting { at, head }, true), newest).await?;
@@ -70,7 +71,7 @@ impl<C: Cluster> Client<C> {
         let next = placings.get(done).copied();
         let next = self.cursor_of(next, Listing::OpenHolds, row_of(account)).await?;
         let page = HoldPage { holds, next };
-        Ok(AsOf { timestamp: at, value: Some(page) })
+        Ok(AsOf { timestamp: at.timestamp(), value: Some(page) })
     }
 
     /// The hold that was placed against `account` at `since`, as of `at`. There are several only if their
@@ -79,7 +80,7 @@ impl<C: Cluster> Client<C> {
         &self,
         account: AccountId,
         since: Timestamp,
-        at: Timestamp,
+        at: Moment,
     ) -> Result<Vec<FoundHold>, Error> {
         let (key, when) = (keys::account(account), When::At(since));
         let listed = self.call(DataRequest::History { key, when, limit: 1 }).await;

@@ -101,7 +101,7 @@ impl<C: Runtime> Client<C> {
             None => None,
         };
         let Some(id) = named.or(spec.id) else { return Ok(None) };
-        let read = self.read_account(id, When::Now).await?;
+        let read = self.balance(id, When::Now).await?;
         let Some(account) = read.value else { return Ok(None) };
         let terms = self.opening_terms(id, When::At(read.timestamp)).await?;
         spec.check_repeats(&account, &terms, self.namespace())?;

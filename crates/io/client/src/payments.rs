@@ -7,9 +7,14 @@ use tally_ledger::{
     Account, AccountId, AsOf, AtomicBatch, Error, HoldEnding, HoldState, Invalid, Placed, Receipt,
     Reference, Status, Transfer, TransferId, TransferKey, keys, pointer,
 };
-use tally_types::{Denial, Position, Response, Timestamp, When};
+use tally_types::{Denial, Head, Position, Response, Timestamp, When};
 
-use crate::{Client, Cluster, calendar, cluster::WINDOW};
+use crate::{
+    Client, Cluster, calendar,
+    cluster::WINDOW,
+    moments::{CheckedWhen, Moment, seen},
+    statements::row_of,
+};
 
 impl<C: Cluster> Client<C> {
     /// Commits or declines a transfer, and returns its outcome. Idempotent: a transfer that already
@@ -199,21 +204,18 @@ impl<C: Cluster> Client<C> {
     /// Reads an account: `None` if it did not exist at that moment. Here and in every other read, a
     /// moment before the books began is invalid, and one in a gap needs its history [named](crate::Expected).
     pub async fn balance(&self, id: AccountId, when: When) -> Result<AsOf<Option<Account>>, Error> {
-        let read = self.read_account(id, when).await?;
-        if let When::At(at) = when {
-            self.check_moment_near(Position::of(keys::account(id)), "at", at).await?;
-        }
-        Ok(read)
+        let read = self.read_when(row_of(id), when, |when| self.read_account(id, when));
+        read.await.map(|(at, value)| AsOf { timestamp: at.timestamp(), value })
     }
 
-    /// As [`Self::balance`], at a moment that is known to be of this history.
+    /// As [`Self::balance`], as a step of another read.
     pub(crate) async fn read_account(
         &self,
         id: AccountId,
-        when: When,
-    ) -> Result<AsOf<Option<Account>>, Error> {
-        let response = self.call(Account::request(id, when)).await;
-        self.account_in(id, response.map_err(|error| error.blaming("at"))?).await
+        when: CheckedWhen,
+    ) -> Result<(Moment, Option<Account>), Error> {
+        let row = self.read_row(keys::account(id), when).await.map_err(|it| it.blaming("at"))?;
+        Ok((row.0, self.account_in(id, row).await?))
     }
 
     /// Reads accounts at one moment, in the order given: `None` for each that did not exist.
@@ -222,44 +224,60 @@ impl<C: Cluster> Client<C> {
         ids: &[AccountId],
         when: When,
     ) -> Result<AsOf<Vec<Option<Account>>>, Error> {
-        let first = *ids.first().ok_or_else(|| Invalid::new("accounts", "must not be empty"))?;
+        let read = self.read_when(first_row(ids)?, when, |when| self.read_accounts(ids, when));
+        read.await.map(|(at, value)| AsOf { timestamp: at.timestamp(), value })
+    }
+
+    /// As [`Self::balances`], as a step of another read.
+    pub(crate) async fn read_accounts(
+        &self,
+        ids: &[AccountId],
+        when: CheckedWhen,
+    ) -> Result<(Moment, Vec<Option<Account>>), Error> {
         // An account's range picks the moment, which is why a client needs no clock.
-        let (timestamp, mut value) = match when {
-            When::At(at) => (at, Vec::new()),
-            When::Within(_) if ids.len() > 1 => (self.oldest_pick(ids, when).await?, Vec::new()),
+        let at = match (ids, when.moment()) {
+            (_, Some(at)) => at,
+            ([only], None) => {
+                return self.read_account(*only, when).await.map(|(at, it)| (at, vec![it]));
+            }
             // Reading the first row for its timestamp would wait for its intents before the others'.
-            When::Now if ids.len() > 1 => {
-                (self.clock_at(Position::of(keys::account(first))).await?.latest, Vec::new())
-            }
-            _ => self.balance(first, when).await.map(|read| (read.timestamp, vec![read.value]))?,
+            _ if when == CheckedWhen::NOW => self.present_at(first_row(ids)?).await?,
+            _ => self.oldest_pick(ids, when).await?,
         };
-        let blame =
-            |failure| Error::from(failure).blaming("at").at_timestamp(matches!(when, When::At(_)));
-        let rest = &ids[value.len()..];
-        value.reserve(rest.len());
-        for ids in rest.chunks(WINDOW) {
-            let requests = (0..ids.len()).map(|i| Account::request(ids[i], When::At(timestamp)));
-            for (id, result) in ids.iter().zip(self.cluster.call_all(requests).await) {
-                value.push(self.account_in(*id, result.map_err(blame)?).await?.value);
+        let mut accounts = Vec::with_capacity(ids.len());
+        for ids in ids.chunks(WINDOW) {
+            for (id, row) in ids.iter().zip(self.rows_of(ids, at.into()).await) {
+                accounts.push(self.account_in(*id, row?).await?);
             }
         }
-        if let When::At(at) = when {
-            self.check_moment_near(Position::of(keys::account(first)), "at", at).await?;
-        }
-        Ok(AsOf { timestamp, value })
+        Ok((at, accounts))
     }
 
     /// The oldest of the moments that these accounts' ranges pick. A range without a majority can
     /// serve no moment later than its own pick.
-    async fn oldest_pick(&self, ids: &[AccountId], when: When) -> Result<Timestamp, Error> {
-        let mut oldest = Timestamp::MAX;
+    async fn oldest_pick(&self, ids: &[AccountId], when: CheckedWhen) -> Result<Moment, Error> {
+        let mut oldest = None::<Moment>;
         for ids in ids.chunks(WINDOW) {
-            let requests = (0..ids.len()).map(|i| Account::request(ids[i], when));
-            for result in self.cluster.call_all(requests).await {
-                let Response::Row { at, .. } = result? else { return Err(Error::Unintelligible) };
-                oldest = oldest.min(at);
+            for row in self.rows_of(ids, when).await {
+                let (at, _) = row?;
+                oldest = Some(oldest.unwrap_or(at).or_earlier(at.timestamp()));
             }
         }
-        Ok(oldest)
+        oldest.ok_or(Error::Unintelligible)
     }
+
+    async fn rows_of(
+        &self,
+        ids: &[AccountId],
+        when: CheckedWhen,
+    ) -> impl Iterator<Item = Result<(Moment, Head), Error>> + use<C> {
+        let requests = (0..ids.len()).map(|i| Account::request(ids[i], when.get()));
+        let results = self.cluster.call_all(requests).await.into_iter();
+        results.map(|result| seen(result.map_err(|it| Error::from(it).blaming("at"))?))
+    }
+}
+
+/// Where the first of these accounts lies.
+pub(crate) fn first_row(ids: &[AccountId]) -> Result<Position, Invalid> {
+    ids.first().map(|id| row_of(*id)).ok_or_else(|| Invalid::new("accounts", "must not be empty"))
 }

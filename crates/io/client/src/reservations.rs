@@ -3,42 +3,56 @@
 mod shared;
 
 use tally_ledger::{Account, AccountId, AsOf, Error, MAX_ENTRIES, keys};
-use tally_types::{DataRequest, Head, Key, Rebuild, ReservationIndex, Response, Timestamp, When};
+use tally_types::{DataRequest, Head, Key, Rebuild, ReservationIndex, Response, Timestamp};
 use tokio::time::timeout_at;
 
 pub use self::shared::SharedIndexes;
 pub(crate) use self::shared::Sighting;
-use crate::{Client, Cluster};
+use crate::{
+    Client, Cluster,
+    moments::{CheckedWhen, Moment, seen},
+};
 
 /// An index of up to this many reservations is usually read in one page, so its readers need not take turns.
 const MAX_UNSHARED: usize = MAX_ENTRIES as usize / 2;
 
 impl<C: Cluster> Client<C> {
-    /// Whether an account existed. As after any read, nothing more commits on it at or below the answer's timestamp.
-    /// It does not work out what was available, which can take a read of all the account's holds.
-    pub(crate) async fn account_exists(
+    /// Fixes an account's past: nothing more commits on it at or below the moment that this returns.
+    pub(crate) async fn fix_past(
         &self,
         id: AccountId,
-        when: When,
-    ) -> Result<AsOf<bool>, Error> {
-        match self.call(Account::request(id, when)).await.map_err(|error| error.blaming("at"))? {
-            Response::Row { at, head } => Ok(AsOf { timestamp: at, value: head.row.is_some() }),
-            _ => Err(Error::Unintelligible),
-        }
+        when: impl Into<CheckedWhen>,
+    ) -> Result<Moment, Error> {
+        Ok(self.read_row(keys::account(id), when).await.map_err(|error| error.blaming("at"))?.0)
+    }
+
+    /// An account's balance, which is zero before it is opened. This does not work out what was available, which can
+    /// take a read of all the account's holds.
+    pub(crate) async fn total_at(&self, id: AccountId, at: Moment) -> Result<i64, Error> {
+        Ok(self.read_row(keys::account(id), at).await?.1.row.map_or(0, |row| row.total))
     }
 
     /// Reads the answer to [`Account::request`].
+    pub(crate) async fn account_seen(
+        &self,
+        id: AccountId,
+        response: Response,
+    ) -> Result<AsOf<Option<Account>>, Error> {
+        let row = seen(response)?;
+        Ok(AsOf { timestamp: row.0.timestamp(), value: self.account_in(id, row).await? })
+    }
+
+    /// The account whose row has been read.
     pub(crate) async fn account_in(
         &self,
         id: AccountId,
-        mut response: Response,
-    ) -> Result<AsOf<Option<Account>>, Error> {
-        if let Response::Row { at, head } = &mut response
-            && head.needs_index(*at)
-        {
-            Box::pin(self.make_exact(&keys::account(id), head, *at)).await?;
+        (at, mut head): (Moment, Head),
+    ) -> Result<Option<Account>, Error> {
+        let at = at.timestamp();
+        if head.needs_index(at) {
+            Box::pin(self.make_exact(&keys::account(id), &mut head, at)).await?;
         }
-        Account::from_response(id, response)
+        head.row.map(|row| Account::from_row(id, &row, at)).transpose()
     }
 
     /// Works out what a row that [needs its index](Head::needs_index) had reserved at `at`.

@@ -482,11 +482,16 @@ impl Client {
         done: impl FnOnce(Result<AsOf<Option<Account>>, Error>) + Send + 'static,
     ) {
         let client = self.clone();
+        if let When::At(_) = when {
+            // A moment that the caller chose needs its check.
+            let read = async move { done(client.balance(id, when).await) };
+            return drop(self.cluster.0.lane.runtime().spawn(read));
+        }
         self.submit(Account::request(id, when), move |result| match result {
             Ok(Response::Row { at, head }) if head.needs_index(at) => {
                 let (runtime, row) =
                     (client.cluster.0.lane.runtime().clone(), Response::Row { at, head });
-                runtime.spawn(async move { done(client.account_in(id, row).await) });
+                runtime.spawn(async move { done(client.account_seen(id, row).await) });
             }
             _ => done(result.map_err(Error::from).and_then(|r| Account::from_response(id, r))),
         });

@@ -35,7 +35,7 @@ impl<C: Cluster> Client<C> {
     ) -> Result<TagPage<(Transfer, Receipt)>, Error> {
         let postings = self.postings(tag, Tagged::Transfers, limit, cursor).await?;
         let find = |TransferKey { payer, id }| async move { self.find_transfer(payer, &id).await };
-        let size = |(it, _): &(Transfer, _)| it.metadata().len() + size_of_val(it.legs());
+        let size = |(it, _): &(Transfer, _)| it.detail_bytes();
         self.look_up(tag.key(Tagged::Transfers), postings, TRANSFER_WINDOW, find, size).await
     }
 

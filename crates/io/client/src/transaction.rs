@@ -8,9 +8,13 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tally_ledger::user_keys::{Commit, Ending, KeyRange, TransactionBuilder};
 use tally_ledger::{AsOf, Error, Invalid, MAX_PAGE, Receipt, Transfer};
-use tally_types::{Timestamp, When};
+use tally_types::Timestamp;
 
-use crate::{Client, Cluster, Session};
+use crate::{
+    Client, Cluster, Session,
+    keys::start_of,
+    moments::{CheckedWhen, Moment},
+};
 
 /// How often a closure is run before [`Unfinished::Contended`].
 const MAX_RUNS: u32 = 100;
@@ -75,8 +79,8 @@ pub struct Transaction<C = Session> {
 #[derive(Debug, Default)]
 struct Shared {
     draft: Mutex<TransactionBuilder>,
-    /// Held by the first read, which picks the snapshot for all.
-    picking: futures::lock::Mutex<()>,
+    /// Locked by the first read, which picks it for all.
+    snapshot: futures::lock::Mutex<Option<Moment>>,
 }
 
 impl<C: Runtime> Client<C> {
@@ -147,15 +151,15 @@ impl<C: Cluster> Transaction<C> {
             return Ok(written.map(Vec::from));
         }
         self.shared.draft.lock().read(key)?;
-        let picking = self.shared.picking.lock().await;
-        let Some(snapshot) = self.picked() else {
-            let AsOf { timestamp, value } = self.client.get(key, When::Now).await?;
-            self.shared.draft.lock().snapshot = Some(timestamp);
+        let mut picked = self.shared.snapshot.lock().await;
+        let Some(snapshot) = *picked else {
+            let (at, value) = self.client.read_key(key, CheckedWhen::NOW).await?;
+            self.pick(&mut picked, at);
             return Ok(value);
         };
-        drop(picking);
-        let read = self.client.read_key(key, When::At(snapshot)).await;
-        Ok(read.map_err(Error::at_picked_timestamp)?.value)
+        drop(picked);
+        let read = self.client.read_key(key, snapshot.into()).await;
+        Ok(read.map_err(Error::at_picked_timestamp)?.1)
     }
 
     /// Reads the first `limit` keys of a range, with their values. The transaction commits only if
@@ -211,7 +215,7 @@ impl<C: Cluster> Transaction<C> {
 
     /// The timestamp that it reads at.
     pub async fn snapshot(&self) -> Result<Timestamp, Error> {
-        self.snapshot_for(&KeyRange::default()).await
+        Ok(self.snapshot_for(&KeyRange::default()).await?.timestamp())
     }
 
     /// Turns all that the transaction has done into a request for [`Client::commit`], or `None` if
@@ -224,17 +228,18 @@ impl<C: Cluster> Transaction<C> {
         Ok(draft.finish(id)?)
     }
 
-    fn picked(&self) -> Option<Timestamp> {
-        self.shared.draft.lock().snapshot
+    fn pick(&self, picked: &mut Option<Moment>, snapshot: Moment) {
+        *picked = Some(snapshot);
+        self.shared.draft.lock().snapshot = Some(snapshot.timestamp());
     }
 
-    async fn snapshot_for(&self, range: &KeyRange) -> Result<Timestamp, Error> {
-        let _picking = self.shared.picking.lock().await;
-        let snapshot = match self.picked() {
+    async fn snapshot_for(&self, range: &KeyRange) -> Result<Moment, Error> {
+        let mut picked = self.shared.snapshot.lock().await;
+        let snapshot = match *picked {
             Some(snapshot) => snapshot,
-            None => self.client.snapshot(range).await?,
+            None => self.client.present_at(start_of(range)?).await?,
         };
-        self.shared.draft.lock().snapshot = Some(snapshot);
+        self.pick(&mut picked, snapshot);
         Ok(snapshot)
     }
 }

@@ -157,6 +157,7 @@ async fn only_a_treasurer_closes_a_period_and_only_one_that_has_ended() {
     // A routing client reads the tallies for itself, and could skip the look at the clock.
     let book = tally_client::Book {
         account: tally_client::AccountId(2),
+        effective_after: None,
         effective_through: "2024-04-01".parse().ok(),
     };
     let page =

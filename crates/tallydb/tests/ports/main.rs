@@ -41,6 +41,7 @@ mod shared_ids;
 mod slow_clients;
 #[cfg(feature = "sql")]
 mod sql;
+mod statements;
 mod stream;
 mod surroundings;
 mod tags;

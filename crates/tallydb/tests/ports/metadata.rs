@@ -285,6 +285,8 @@ fn a_statement_has_the_details_of_a_payroll_with_a_debit_for_each_wage() {
         let entries = page["entries"].as_array().unwrap();
         assert!(entries.len() == 2048 && entries.iter().all(|it| it["reference"] == id));
         assert_eq!(entries.iter().take_while(|it| it["metadata"] == text).count(), repeats);
+        let legs = |at: usize| entries[at]["legs"].as_array().map_or(0, Vec::len);
+        assert_eq!((legs(0), legs(2047)), (4096, 0));
     }
 }
 

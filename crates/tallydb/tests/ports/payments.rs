@@ -455,7 +455,14 @@ fn a_statement_reads_the_same_from_either_end_and_can_have_details() {
         all[21..=90]
     );
 
-    let detailed = read("details=true");
+    let mut detailed = read("details=true");
+    for entry in detailed.iter_mut().take(2).map(|it| it.as_object_mut().unwrap()) {
+        let [payer, id] = ["payer", "id"].map(|field| entry[field].as_str().unwrap());
+        let transfer = cluster.get(&format!("/v1/accounts/{payer}/transfers/{id}")).ok();
+        for field in ["legs", "reverses", "hold"] {
+            assert_eq!(entry.remove(field).unwrap_or_default(), transfer[field]);
+        }
+    }
     let extras = json!({"reference": "return-9", "effective_at": "1798675200000000000"});
     assert_eq!(detailed[0], with(all[152].clone(), extras));
     assert_eq!(detailed[1], with(all[151].clone(), json!({"metadata": {"n": 9}})));

@@ -68,7 +68,7 @@ fn an_account_that_was_opened_later_is_not_said_to_be_missing_now() {
     let read = cluster.get("/v1/accounts/300").ok();
     let before = read["timestamp"].as_str().unwrap();
     cluster.post("/v1/accounts", json!({"id": 301})).ok();
-    for line in ["statement 301 --through", "account show 301 --at", "balance 301 --at"] {
+    for line in ["account show 301 --at", "balance 301 --at"] {
         let said = printed(&cluster, &Vec::from_iter(line.split(' ').chain([before])));
         assert!(said.contains("may have been opened since"), "{line}: {said}");
     }

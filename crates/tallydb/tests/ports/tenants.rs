@@ -159,6 +159,17 @@ fn a_tenant_reaches_no_account_outside_its_span() {
 }
 
 #[test]
+fn a_tenants_statement_has_no_outsiders_legs() {
+    let it = Platform::start();
+    it.post(&it.admin, "transfers", payment("fee", 1000, 2000, "fee")).ok();
+    let page = it.get(&it.apps[0], "accounts/1000/entries?details=true&limit=3").ok();
+    let accounts = page["entries"].as_array().unwrap().iter().map(|entry| {
+        Value::from_iter(entry["legs"].as_array().unwrap().iter().map(|leg| leg["account"].clone()))
+    });
+    assert_eq!(Value::from_iter(accounts), json!([["1000"], ["1000", "1001"], ["1000"]]));
+}
+
+#[test]
 fn each_tenant_has_its_own_names_references_and_tags() {
     let it = Platform::start();
     for (app, first) in it.apps.iter().zip([1000, 2000]) {

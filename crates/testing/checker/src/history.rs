@@ -207,6 +207,17 @@ pub enum Fact {
     Dated { account: u64, day: u32, balance: i64, after: u64, entries: u64 },
     /// How much a sweep had moved.
     Swept { id: TransferId, amount: Option<i64> },
+    /// A whole statement that ends at this moment, of the entries above `after` that are dated from the first of
+    /// `days` through the last. `entries` is their [digest](Entry::digest), and `balances` the sum of each timestamp's last balance.
+    Period {
+        account: u64,
+        days: (u32, u32),
+        after: u64,
+        opening: i64,
+        closing: i64,
+        entries: u64,
+        balances: i64,
+    },
 }
 
 impl Fact {
@@ -215,6 +226,7 @@ impl Fact {
             Self::AccountStatus { account, .. }
             | Self::Metadata { account, .. }
             | Self::Dated { account, .. }
+            | Self::Period { account, .. }
             | Self::OpenHolds { account, .. }
             | Self::UnknownHold { account, .. } => account,
             Self::Hold { id, .. }

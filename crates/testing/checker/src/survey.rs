@@ -96,7 +96,9 @@ impl Survey {
                 }
             }
             Op::Seen { when, timestamp, fact } => {
-                if let crate::Fact::Dated { account, .. } = fact {
+                if let crate::Fact::Dated { account, .. } | crate::Fact::Period { account, .. } =
+                    fact
+                {
                     self.dated.push(account);
                 }
                 assertion(

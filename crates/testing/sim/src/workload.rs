@@ -4,7 +4,8 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use futures::future::join_all;
 use tally_client::{
-    AccountId, BusinessDate, Currency, Day, Leg, NewAccount, PeriodClosing, Transfer, TransferId,
+    AccountId, Book, BusinessDate, Currency, Day, Leg, NewAccount, PeriodClosing, Transfer,
+    TransferId,
 };
 use tally_types::{Timestamp, When};
 use tally_workload::recorder::{
@@ -223,6 +224,17 @@ impl Generator {
                 is_oldest_first: self.rng.chance(0.3),
             },
             11 => DatedOp::Audit { day, is_by_class: self.rng.chance(0.5) },
+            12..=16 => {
+                let other = day_near(today, self.rng.between(0..=7));
+                let book = Book {
+                    account,
+                    effective_after: Some(day.min(other)).filter(|_| self.rng.chance(0.7)),
+                    effective_through: Some(day.max(other)).filter(|_| self.rng.chance(0.7)),
+                };
+                let after = if let When::At(at) = self.when(time) { Some(at) } else { None };
+                let (limit, is_oldest_first) = (self.rng.pick(&[2, 7, 100]), self.rng.chance(0.3));
+                DatedOp::Period { book, after, limit, is_oldest_first }
+            }
             _ => {
                 let mut action = self.undated_action(time);
                 if let Action::AccountOp(op) = &mut action {

@@ -126,7 +126,11 @@ fn a_page_that_ends_early_gives_no_cursor_from_before_the_account_was_opened() {
             if first.next.is_some() {
                 cursors += 1;
                 let second = client.statement(carol, 10, first.next).await.unwrap();
-                assert_eq!(second, Some(Statement::default()), "after {changes} changes");
+                assert_eq!(
+                    second,
+                    Some(Statement { next: None, ..first }),
+                    "after {changes} changes"
+                );
             }
         }
         assert!(cursors > 0, "no page ended early");

@@ -117,7 +117,11 @@ pub fn when(at: Option<u64>, max_staleness_ms: Option<u64>) -> Result<When, Inva
 }
 
 pub fn effective_through(day: Option<&str>) -> Result<Option<client::Day>, Invalid> {
-    day.map(str::parse).transpose().map_err(|problem| Invalid::new("effective_through", problem))
+    parse_day("effective_through", day)
+}
+
+pub fn parse_day(field: &str, day: Option<&str>) -> Result<Option<client::Day>, Invalid> {
+    day.map(str::parse).transpose().map_err(|problem| Invalid::new(field, problem))
 }
 
 /// Reads a request's `effective_at` and `effective_day`.
@@ -304,18 +308,27 @@ impl Account {
     }
 }
 
-/// A page of entries cannot part those of one transfer. Beyond this much metadata, it stops repeating that.
+/// A page of entries cannot part those of one transfer. Once it is this large, it stops repeating metadata.
 const MAX_REPEATED_METADATA_BYTES: usize = 3 << 20;
+/// The entries of one transfer repeat this much of its legs and tags.
+const MAX_REPEATED_LEG_BYTES: usize = 1 << 18;
 
 impl From<client::Statement> for Statement {
     fn from(page: client::Statement) -> Self {
-        let (mut bytes, mut last) = (0, None);
+        let (mut bytes, mut leg_bytes, mut last) = (0, 0, None);
         let entries = page.entries.iter().map(|entry| {
             let transfer = entry.transfer.as_deref();
             let is_repeat =
                 last.replace((entry.payer, &entry.id)) == Some((entry.payer, &entry.id));
+            let all_legs = entry.legs.as_deref().unwrap_or_default();
+            if !is_repeat {
+                bytes += std::mem::take(&mut leg_bytes).min(MAX_REPEATED_LEG_BYTES);
+            }
             bytes += transfer.map_or(0, |it| it.metadata().len());
+            leg_bytes += transfer
+                .map_or(size_of_val(all_legs), |it| it.detail_bytes() - it.metadata().len());
             let has_room = !is_repeat || bytes <= MAX_REPEATED_METADATA_BYTES;
+            let has_legs = !is_repeat || leg_bytes <= MAX_REPEATED_LEG_BYTES;
             Entry {
                 payer: entry.payer.0,
                 id: entry.id.to_string(),
@@ -325,6 +338,10 @@ impl From<client::Statement> for Statement {
                 metadata: transfer.filter(|_| has_room).and_then(|it| metadata(it.metadata())),
                 reference: transfer.and_then(|it| Some(it.reference()?.to_string())),
                 effective_at: transfer.and_then(|it| Some(it.effective_at()?.0)),
+                legs: if has_legs { legs(all_legs) } else { Vec::new() },
+                reverses: transfer.and_then(|it| Some(it.reverses()?.into())),
+                hold: transfer.and_then(|it| Some(it.hold()?.to_string())),
+                tags: transfer.filter(|_| has_legs).map(tags).unwrap_or_default(),
             }
         });
         Self {
@@ -332,6 +349,9 @@ impl From<client::Statement> for Statement {
             next: page.next.map(|next| next.to_string()),
             continues: page.next.map(|_| true),
             through: page.through.map(|through| through.0),
+            opening: page.opening,
+            closing: page.closing,
+            currency: page.currency.to_string(),
         }
     }
 }

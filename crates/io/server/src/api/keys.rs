@@ -18,9 +18,6 @@ impl Api {
                 return Err(Problem::too_large(format!("`keys` has at most {MAX_GET} items")));
             }
             let (client, at) = (self.reads.meter(self.client(), keys.len()), at.map(Timestamp));
-            if let Some(at) = at {
-                client.check_moment("at", at).await?;
-            }
             Ok(client.get_many(&keys, at.map_or(When::Now, When::At)).await?)
         };
         let read = self.metrics.observe("get_keys", read).await?;
@@ -37,9 +34,7 @@ impl Api {
         let read = async {
             let _slot = self.admit_scans(caller, 1)?;
             let at = match request.at {
-                Some(at) => {
-                    client.check_moment("at", Timestamp(at)).await.map(|()| Timestamp(at))?
-                }
+                Some(at) => Timestamp(at),
                 None => client.snapshot(&range).await?,
             };
             let page = client.page(&range, at, request.limit.unwrap_or(DEFAULT_PAGE)).await;

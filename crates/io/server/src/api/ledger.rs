@@ -10,7 +10,7 @@ use super::{
     Api, DEFAULT_PAGE, Result,
     accounts::open,
     batch,
-    convert::{effective_through, when},
+    convert::{effective_through, parse_day, when},
     cursors,
 };
 use crate::{access::Caller, proto::*, request_context::RequestContext};
@@ -229,6 +229,7 @@ impl Api {
             let client = self.reader();
             let book = Book {
                 account: id,
+                effective_after: parse_day("effective_after", request.effective_after.as_deref())?,
                 effective_through: effective_through(request.effective_through.as_deref())?,
             };
             let page = match request.order.as_deref() {
@@ -238,8 +239,7 @@ impl Api {
                 Some("oldest") => client.statement_from_oldest(book, period, limit, cursor).await?,
                 Some(_) => return Err(Problem::invalid("order", "must be newest or oldest")),
             };
-            let page =
-                page.ok_or_else(|| Problem::no_account_yet(request.account, request.through))?;
+            let page = page.ok_or_else(|| Problem::no_account(request.account))?;
             Ok(if request.details() { client.with_details(id, page).await? } else { page })
         };
         self.metrics.observe("list_entries", read).await.map(Statement::from)

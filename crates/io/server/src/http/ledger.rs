@@ -203,7 +203,8 @@ async fn get_balances(
         ("cursor" = Option<String>, Query, description = "The `next` of the previous page."),
         ("after" = Option<String>, Query, description = "Only entries above this timestamp or RFC 3339 time."),
         ("through" = Option<String>, Query, description = "Only entries at or below this one. Over ten minutes ahead, it means the present."),
-        ("details" = Option<bool>, Query, description = "Whether entries have their transfers' `metadata`, `reference` and `effective_at`."),
+        ("details" = Option<bool>, Query, description = "Whether entries have their transfers' `legs`, `metadata`, `reference`, `effective_at`, `reverses`, `hold` and `tags`."),
+        ("effective_after" = Option<String>, Query, format = Date, description = "Only entries that are dated after this day. The balances start from the balance through it."),
         ("effective_through" = Option<String>, Query, format = Date, description = "Counts only what is dated up to this day, such as 2026-12-31."),
         ("order" = Option<String>, Query, pattern = "^(newest|oldest)$", description = "`newest` first, the default, or `oldest` first.")),
     responses((status = 200, body = Statement, description = "Done.")))]
@@ -221,6 +222,7 @@ async fn list_entries(
         through: moment(&query, "through")?,
         details: flag(&query, "details")?,
         order: text(&query, "order"),
+        effective_after: text(&query, "effective_after"),
         effective_through: text(&query, "effective_through"),
     };
     api.list_entries(request).await.map(Json)

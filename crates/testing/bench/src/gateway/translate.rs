@@ -123,6 +123,7 @@ pub fn statement(account: AccountId, through: Timestamp, reply: Reply) -> Result
             balance: it.balance,
             timestamp,
             transfer: None,
+            legs: None,
         }))
     });
     Ok(Op::Statement {

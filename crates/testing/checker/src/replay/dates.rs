@@ -39,6 +39,25 @@ impl Dates {
         day.is_some() && day <= self.closed_through
     }
 
+    /// What a statement that ends now must say.
+    pub fn period(&self, account: u64, days: (u32, u32), after: u64) -> Fact {
+        let (mut opening, mut listed) = (0i64, Vec::new());
+        for (day, entry) in self.entries[&account].iter().filter(|it| it.0 <= days.1) {
+            if *day < days.0 || entry.timestamp <= after {
+                opening = opening.wrapping_add(entry.amount);
+            } else {
+                listed.push(entry);
+            }
+        }
+        let (mut closing, mut balances) = (opening, 0i64);
+        for tied in listed.chunk_by(|a, b| a.timestamp == b.timestamp) {
+            closing = tied.iter().map(|entry| entry.amount).fold(closing, i64::wrapping_add);
+            balances = balances.wrapping_add(closing);
+        }
+        let entries = listed.iter().map(|entry| entry.digest()).fold(0, u64::wrapping_add);
+        Fact::Period { account, days, after, opening, closing, entries, balances }
+    }
+
     /// What a read of `account` through `day` must see now.
     pub fn fact(&self, account: u64, day: u32, after: u64) -> Fact {
         let counted = self.entries[&account].iter().filter(|it| it.0 <= day).map(|it| it.1);

@@ -342,6 +342,7 @@ impl Replay {
                 Fact::HoldTerms { id, amount, expires }
             }
             Fact::Dated { account, day, after, .. } => self.dates.fact(account, day, after),
+            Fact::Period { account, days, after, .. } => self.dates.period(account, days, after),
             Fact::Swept { id, .. } => Fact::Swept { id, amount: self.swept.get(&id).copied() },
             Fact::Reference { digest, .. } => {
                 Fact::Reference { digest, owner: self.linked.owner_of(digest) }

@@ -13,6 +13,8 @@ use super::{
 
 /// How many pages of a statement are read.
 const PAGES: usize = 4;
+/// A period with more pages than this is not judged.
+const MAX_PERIOD_PAGES: usize = 16;
 
 /// A read by business date, or the closing of a period.
 #[derive(Clone, Debug, PartialEq)]
@@ -21,6 +23,7 @@ pub enum DatedOp {
     Close(PeriodClosing),
     Balance(AccountId, Day, When),
     Statement { account: AccountId, day: Day, limit: u32, is_oldest_first: bool },
+    Period { book: Book, after: Option<Timestamp>, limit: u32, is_oldest_first: bool },
     Audit { day: Day, is_by_class: bool },
 }
 
@@ -72,6 +75,9 @@ impl DatedOp {
             Self::Statement { account, day, limit, is_oldest_first } => {
                 statement((account, day), limit, is_oldest_first, client).await
             }
+            Self::Period { book, after, limit, is_oldest_first } => {
+                period((book, after), limit, is_oldest_first, client).await
+            }
             Self::Audit { day, is_by_class } => {
                 let group_by_depth = is_by_class.then_some(1);
                 let query = AuditQuery {
@@ -113,7 +119,8 @@ async fn statement<C: Cluster>(
     client: &Client<C>,
 ) -> Result<Vec<Op>, Error> {
     let at = client.balance(account, When::Now).await?.timestamp;
-    let (book, period) = (Book { account, effective_through: Some(day) }, (None, Some(at)));
+    let (book, period) =
+        (Book { effective_through: Some(day), ..account.into() }, (None, Some(at)));
     let (mut entries, mut cursor) = (Vec::new(), None);
     for _ in 0..PAGES {
         let page = match is_oldest_first {
@@ -148,4 +155,50 @@ async fn statement<C: Cluster>(
     let last = entries.last().map(|newest| newest.balance).or(cursor.is_none().then_some(0));
     ops.extend(last.map(|balance| seen(through, balance, 0)));
     Ok(ops)
+}
+
+/// Reads a period that ends at present. What each page says of the whole becomes a fact.
+async fn period<C: Cluster>(
+    (book, after): (Book, Option<Timestamp>),
+    limit: u32,
+    is_oldest_first: bool,
+    client: &Client<C>,
+) -> Result<Vec<Op>, Error> {
+    let (mut entries, mut claims, mut cursor) = (Vec::new(), Vec::new(), None);
+    while claims.is_empty() || cursor.is_some() {
+        let page = match is_oldest_first {
+            true => client.statement_from_oldest(book, (after, None), limit, cursor).await?,
+            false => client.statement_between(book, (after, None), limit, cursor).await?,
+        };
+        let Some(page) = page.filter(|_| claims.len() < MAX_PERIOD_PAGES) else {
+            return Ok(Vec::new());
+        };
+        entries.extend(page.entries.iter().map(entry));
+        claims.push((page.end.0, page.opening, page.closing));
+        cursor = page.next;
+    }
+    if !is_oldest_first {
+        entries.reverse();
+    }
+    // Only such a period may grow from page to page.
+    if is_oldest_first && book.effective_after.is_none() {
+        claims.drain(..claims.len() - 1);
+    }
+    claims.dedup();
+    let first_day = book.effective_after.map_or(0, |day| day.number() + 1);
+    let last_of_each = entries.chunk_by(|a, b| a.timestamp == b.timestamp).flat_map(<[_]>::last);
+    let balances = last_of_each.map(|entry| entry.balance).fold(0, i64::wrapping_add);
+    let seen = claims.into_iter().map(|(timestamp, opening, closing)| {
+        let fact = Fact::Period {
+            account: book.account.0,
+            days: (first_day, book.effective_through.map_or(u32::MAX, Day::number)),
+            after: after.unwrap_or_default().0,
+            opening,
+            closing,
+            entries: entries.iter().map(check::Entry::digest).fold(0, u64::wrapping_add),
+            balances,
+        };
+        Op::Seen { when: check::When::Strong, timestamp, fact }
+    });
+    Ok(seen.collect())
 }

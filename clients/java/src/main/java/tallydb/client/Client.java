@@ -78,6 +78,9 @@ public final class Client implements AutoCloseable {
   /** How long a poll of the feed waits for a change. */
   private static final Duration POLL = Duration.ofSeconds(1);
 
+  /** A list's first page is small, since it is often all that is read. The others are not. */
+  private static final int LATER_PAGE = 1000;
+
   private static final AtomicLong TAGS = new AtomicLong();
 
   private final Connection connection;
@@ -185,7 +188,7 @@ public final class Client implements AutoCloseable {
             () -> request().setListAccounts(message),
             StreamAnswer::getAccounts,
             AccountPage::hasNext,
-            page -> message.setCursor(page.getNext()))
+            page -> message.setLimit(LATER_PAGE).setCursor(page.getNext()))
         .flatMap(page -> page.getAccountsList().stream().map(Messages::fromAccount));
   }
 
@@ -237,6 +240,23 @@ public final class Client implements AutoCloseable {
     var message = GetBalancesRequest.newBuilder().addAllAccounts(ids);
     setDay(message::setEffectiveThrough, effectiveThrough);
     setTime(message::setAt, at);
+    return readBalances(message);
+  }
+
+  /**
+   * Reads balances at any one moment that is at most this long ago, so that a nearby replica can
+   * answer.
+   */
+  public CompletableFuture<Snapshot> balancesWithin(Collection<Long> ids, Duration maxStaleness) {
+    if (maxStaleness.isNegative()) {
+      return CompletableFuture.failedFuture(
+          new TallyException(Code.INVALID, "must not be negative", "max_staleness_ms"));
+    }
+    var message = GetBalancesRequest.newBuilder().addAllAccounts(ids);
+    return readBalances(message.setMaxStalenessMs(TimeUnit.MILLISECONDS.convert(maxStaleness)));
+  }
+
+  private CompletableFuture<Snapshot> readBalances(GetBalancesRequest.Builder message) {
     return ask(READ, request().setGetBalances(message))
         .thenApply(answer -> Messages.fromBalances(answer.getBalances()));
   }
@@ -246,19 +266,25 @@ public final class Client implements AutoCloseable {
    * for each later one. Either may throw a {@link TallyException}.
    */
   public Stream<Entry> statement(StatementQuery query) {
+    return statementPages(query).flatMap(page -> page.entries().stream());
+  }
+
+  /** The same, a page at a time. There is at least one, and each has the period's balances. */
+  public Stream<StatementPage> statementPages(StatementQuery query) {
     var message = ListEntriesRequest.newBuilder().setAccount(query.account());
     message.setOrder(query.oldestFirst() ? "oldest" : "newest").setDetails(query.details());
     setTime(message::setAfter, query.after());
     setTime(message::setThrough, query.through());
+    setDay(message::setEffectiveAfter, query.effectiveAfter());
     setDay(message::setEffectiveThrough, query.effectiveThrough());
     return Stream.iterate(
             entries(message),
             Objects::nonNull,
             page ->
                 page.getContinues()
-                    ? entries(message.setCursor(Messages.given(page.getNext())))
+                    ? entries(message.setLimit(LATER_PAGE).setCursor(Messages.given(page.getNext())))
                     : null)
-        .flatMap(page -> page.getEntriesList().stream().map(Messages::fromEntry));
+        .map(Messages::fromStatement);
   }
 
   /**
@@ -335,7 +361,7 @@ public final class Client implements AutoCloseable {
             () -> request().setListTaggedTransfers(message),
             StreamAnswer::getTransfers,
             TransferPage::getContinues,
-            page -> message.setCursor(Messages.given(page.getNext())))
+            page -> message.setLimit(LATER_PAGE).setCursor(Messages.given(page.getNext())))
         .flatMap(page -> page.getTransfersList().stream().map(Messages::fromRecordedTransfer));
   }
 
@@ -425,13 +451,17 @@ public final class Client implements AutoCloseable {
    */
   public Stream<RecordedHold> holds(long account) {
     var message = ListHoldsRequest.newBuilder().setAccount(account);
-    return holdPages(() -> request().setListHolds(message), message::setCursor);
+    return holdPages(
+        () -> request().setListHolds(message),
+        next -> message.setLimit(LATER_PAGE).setCursor(next));
   }
 
   /** The same for the holds that were placed with this tag, in force or not. */
   public Stream<RecordedHold> taggedHolds(String tag) {
     var message = ListTaggedRequest.newBuilder().setTag(tag);
-    return holdPages(() -> request().setListTaggedHolds(message), message::setCursor);
+    return holdPages(
+        () -> request().setListTaggedHolds(message),
+        next -> message.setLimit(LATER_PAGE).setCursor(next));
   }
 
   private Stream<RecordedHold> holdPages(
@@ -533,7 +563,9 @@ public final class Client implements AutoCloseable {
     boolean needsCluster =
         effect == WRITE
             || request.hasGetAccount() && !request.getGetAccount().hasAt()
-            || request.hasGetBalances() && !request.getGetBalances().hasAt();
+            || request.hasGetBalances()
+                && !request.getGetBalances().hasAt()
+                && request.getGetBalances().getMaxStalenessMs() == 0;
     return new Retries<>(effect, timeout, left -> connection.send(tag, encoded, needsCluster, left))
         .run();
   }

@@ -1,12 +1,14 @@
 package tallydb.client;
 
 import java.time.Instant;
+import java.util.List;
 
 /**
- * What one transfer did to one account. The last three are the transfer's, and are null unless it
- * has them and details were asked for.
+ * What one transfer did to one account. From {@code metadata} on, the fields are the transfer's,
+ * and are null or empty unless it has them and details were asked for.
  *
  * @param balance the balance afterwards
+ * @param hold the id of the hold that it captures
  */
 public record Entry(
     long payer,
@@ -16,4 +18,8 @@ public record Entry(
     Instant time,
     String metadata,
     String reference,
-    Instant effectiveAt) {}
+    Instant effectiveAt,
+    List<Leg> legs,
+    Transfer.Key reverses,
+    String hold,
+    List<String> tags) {}

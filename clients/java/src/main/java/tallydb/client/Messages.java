@@ -195,7 +195,12 @@ final class Messages {
     return new Snapshot(balances, fromTimestamp(snapshot.getTimestamp()));
   }
 
-  static Entry fromEntry(tallydb.v1.Entry it) {
+  static StatementPage fromStatement(tallydb.v1.Statement it) {
+    var entries = it.getEntriesList().stream().map(Messages::fromEntry).toList();
+    return new StatementPage(entries, it.getOpening(), it.getClosing(), it.getCurrency());
+  }
+
+  private static Entry fromEntry(tallydb.v1.Entry it) {
     return new Entry(
         it.getPayer(),
         it.getId(),
@@ -204,7 +209,11 @@ final class Messages {
         fromTimestamp(it.getTimestamp()),
         orNull(it.getMetadata()),
         orNull(it.getReference()),
-        it.hasEffectiveAt() ? fromTimestamp(it.getEffectiveAt()) : null);
+        it.hasEffectiveAt() ? fromTimestamp(it.getEffectiveAt()) : null,
+        fromLegs(it.getLegsList()),
+        it.hasReverses() ? fromKey(it.getReverses()) : null,
+        orNull(it.getHold()),
+        List.copyOf(it.getTagsList()));
   }
 
   static ChangePage fromChangePage(tallydb.v1.ChangePage it) {

@@ -50,6 +50,8 @@ public class Driver {
       String label,
       String metadata,
       String day,
+      LocalDate afterDay,
+      long stalenessMs,
       long creditLimit,
       Long sweepTo,
       boolean over,
@@ -133,12 +135,14 @@ public class Driver {
       case "setCreditLimit" -> client.setCreditLimit(r.account, r.id, r.creditLimit);
       case "setMetadata" -> client.setMetadata(r.account, r.id, r.metadata);
       case "closePeriod" -> client.closePeriod(r.id, day);
-      case "balances" -> client.balances(r.accounts, r.at, day);
-      case "statement" -> {
+      case "balances" ->
+          r.stalenessMs == 0
+              ? client.balances(r.accounts, r.at, day)
+              : client.balancesWithin(r.accounts, Duration.ofMillis(r.stalenessMs));
+      case "statement", "statementPages" -> {
         var query = StatementQuery.of(r.account).between(r.after, r.through).withEffectiveThrough(day);
-        yield client
-            .statement(query.withOldestFirst(r.oldestFirst).withDetails(r.details))
-            .toList();
+        query = query.withEffectiveAfter(r.afterDay).withOldestFirst(r.oldestFirst).withDetails(r.details);
+        yield (r.call.equals("statement") ? client.statement(query) : client.statementPages(query)).toList();
       }
       case "changes" -> follow(client, r);
       case "audit" -> client.queryAudit(new AuditQuery(r.at, r.prefix, day, r.digest, r.depth));
