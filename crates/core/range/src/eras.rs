@@ -81,8 +81,9 @@ impl Eras {
         }
     }
 
-    pub fn write(&mut self, index: u64) {
-        self.0.last_mut().expect("there is at least one").written = index;
+    /// Notes a `Redo` at `index`. Returns the index of the era's last one, or zero.
+    pub fn write(&mut self, index: u64) -> u64 {
+        std::mem::replace(&mut self.0.last_mut().expect("there is at least one").written, index)
     }
 
     /// Judges a replica whose current era is `other`. This one has applied up to `applied`.
@@ -108,7 +109,7 @@ mod tests {
         for (entry, index) in log.chars().zip(1..) {
             match entry.to_digit(10) {
                 Some(time) => eras.begin(index, Timestamp(time.into())),
-                None if entry == 'w' => eras.write(index),
+                None if entry == 'w' => _ = eras.write(index),
                 None => {}
             }
         }

@@ -41,14 +41,15 @@ impl RangeState {
                 // bounds.
                 assert_eq!(self.opened, Some(opened), "work of a tenure that is not open");
                 self.high = self.high.max(redo.high);
-                self.eras.write(self.applied.index);
+                let (range, index) = (self.descriptor.id, self.applied.index);
+                let implied = writes.implied(range, self.eras.write(index), index);
                 if !redo.body.is_empty() && self.contents == Contents::Blank {
                     self.contents = Contents::Written;
                 }
                 self.horizon = self.horizon.max(redo.horizon);
-                let changes = redo.apply_to(&mut self.locks, writes.implied(self.descriptor.id));
+                let changes = redo.apply_to(&mut self.locks, implied);
                 if !changes.is_empty() {
-                    writes.change(self.descriptor.id, changes);
+                    writes.change(range, changes);
                 }
             }
             Command::OldRedo { .. } => unreachable!("it is converted as it is decoded"),

@@ -17,8 +17,9 @@ use tally_types::{Map, RangeId};
 pub struct Writes {
     /// Each write, with the range that it concerns if it concerns only one.
     waiting: Vec<(Option<RangeId>, Write)>,
-    /// What each range's redos have implied since the last write that concerned more than one range.
-    implied: Map<RangeId, ImpliedChanges>,
+    /// What each range's redos have implied since the last write that concerned more than one range, and the index
+    /// of the last of them.
+    implied: Map<RangeId, (ImpliedChanges, u64)>,
     hurried: Vec<RangeId>,
     needs_every_range: bool,
 }
@@ -29,18 +30,31 @@ impl Writes {
         self.waiting.push((Some(range), Write::Changes(changes)));
     }
 
-    /// Where to add the changes that a range's redos imply.
-    pub(crate) fn implied(&mut self, range: RangeId) -> &mut ImpliedChanges {
-        self.implied.entry(range).or_default()
+    /// Where to add the changes that the redo at `index` implies. The range's last redo was at `previous`.
+    pub(crate) fn implied(
+        &mut self,
+        range: RangeId,
+        previous: u64,
+        index: u64,
+    ) -> &mut ImpliedChanges {
+        let (changes, last) = self.implied.entry(range).or_default();
+        // A snapshot may have taken the replica past some redos, whose locks this one refers to.
+        if mem::replace(last, index) != previous && !changes.is_empty() {
+            self.waiting.push(close(range, changes));
+        }
+        changes
     }
 
-    /// Makes writes of the implied changes of the `chosen` ranges.
+    /// Makes writes of the implied changes of the `chosen` ranges, and forgets those that have had none.
     fn close_implied(&mut self, chosen: impl Fn(RangeId) -> bool) {
-        for (range, changes) in self.implied.extract_if(|range, _| chosen(*range)) {
-            if !changes.is_empty() {
-                self.waiting.push((Some(range), Write::Implied(Implied(Arc::new(changes)))));
+        self.implied.retain(|&range, (changes, _)| {
+            if !chosen(range) {
+                return true;
             }
-        }
+            let is_busy = !changes.is_empty();
+            self.waiting.extend(is_busy.then(|| close(range, changes)));
+            is_busy
+        });
     }
 
     /// Adds any other write. The next batch then has every range.
@@ -74,6 +88,10 @@ impl Writes {
         let taken = self.waiting.extract_if(.., |(range, _)| range.is_none_or(&goes));
         (taken.map(|(_, write)| write).collect(), goes)
     }
+}
+
+fn close(range: RangeId, changes: &mut ImpliedChanges) -> (Option<RangeId>, Write) {
+    (Some(range), Write::Implied(Implied(Arc::new(changes.take()))))
 }
 
 #[cfg(test)]

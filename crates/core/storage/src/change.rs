@@ -6,8 +6,8 @@ use bytes::Bytes;
 use tally_types::{Key, Record, Timestamp, Version, wire::Malformed};
 
 use crate::{
-    Garbage, Result,
-    paged::page::{Entry, Packed, PageReader, PageWriter},
+    Garbage, Options, Result, Sorter,
+    paged::page::{Entry, PageReader, PageWriter},
 };
 
 /// One blind write. The leaseholder has done all the reading, so that followers need do none.
@@ -93,8 +93,8 @@ pub trait ChangeSource: fmt::Debug + Send + Sync {
     /// About how much the changes would take as [`Changes`].
     fn bytes(&self) -> usize;
 
-    /// Gives `take` each change, after its key as that is spelled.
-    fn for_each(&self, take: &mut dyn FnMut(&[u8], &Packed)) -> std::result::Result<(), Malformed>;
+    /// Adds the changes to a batch in the making.
+    fn add_to(&self, batch: &mut Sorter) -> std::result::Result<(), Malformed>;
 }
 
 /// The contents of a [`Write::Implied`](crate::Write::Implied). It equals only its own clones.
@@ -112,8 +112,9 @@ impl Eq for Implied {}
 impl Change {
     /// Spells out all the changes of a source.
     pub fn all_from(source: &dyn ChangeSource) -> Result<Vec<Self>> {
-        let mut page = PageWriter::default();
-        source.for_each(&mut |_, change| page.add_packed(change))?;
+        let (mut batch, mut page) = (Sorter::new(Options::TINY), PageWriter::default());
+        source.add_to(&mut batch)?;
+        batch.visit(0, |change| page.add_packed(change));
         Self::decode_all(page.finish())
     }
 }

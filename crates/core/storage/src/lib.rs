@@ -70,7 +70,8 @@ pub use log::*;
 pub use memory::*;
 pub use model::{ModelEngine, export_in_parts};
 pub use paged::{
-    Access, BlockStore, Body, Compaction, IdCodec, Options, Packed, PackedKey, PagedEngine, varint,
+    Access, BlockStore, Compaction, IdCodec, KeptName, Options, PackedKey, PagedEngine, SharedRow,
+    Sorter, varint,
 };
 pub use segmented::*;
 

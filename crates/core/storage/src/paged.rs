@@ -44,8 +44,8 @@
 //!
 //! # The modules
 //!
-//! From the bottom: [`page`] is the codec, [`run`] indexes pages, and [`table`] stores them.
-//! A [`sorter`] makes a [`batch`] of each write, and a [`batch_merge`] reads many at once.
+//! From the bottom: [`page`] is the codec, which writes to a [`sink`], [`run`] indexes pages, and [`table`] stores them.
+//! A [`sorter`] makes a [`batch`] of each write, and a [`batch_merge`] reads many at once, both in [`order`].
 //! [`buffer`] and [`layout`] say which runs there are. [`view`], [`records`], [`scan`] and [`measure`] answer queries through
 //! [`cursor`]s, while [`compaction`] and a [`snapshot`]'s [`area`] write new runs. [`damage`] lists the
 //! places that cannot be read. Filters, page indexes and rows' [`heads`] stay [`resident`] until a [`sweep`] evicts them.
@@ -78,6 +78,7 @@ mod layout;
 mod levels;
 mod measure;
 mod options;
+mod order;
 mod overlap;
 pub(crate) mod page;
 mod rebuild;
@@ -87,6 +88,7 @@ mod retained;
 mod run;
 mod scan;
 mod scrub;
+mod sink;
 mod snapshot;
 mod sorter;
 mod stored_pages;
@@ -117,16 +119,16 @@ use self::{
     run::Run,
     scrub::Verified,
     snapshot::Chunk,
-    sorter::Sorter,
     sweep::{RESIZE_STEPS, Sweep},
     table::Tables,
     view::View,
 };
 pub use self::{
+    batch::SharedRow,
     compaction::Compaction,
-    key_codec::{IdCodec, PackedKey},
+    key_codec::{IdCodec, KeptName, PackedKey},
     options::Options,
-    page::{Body, Packed},
+    sorter::Sorter,
     table::{Access, BlockStore},
 };
 use crate::{Answer, Archive, Engine, Error, Handle, Query, RecordFilter, Result, Write};
@@ -198,7 +200,7 @@ impl PagedEngine {
             writer: Mutex::new(Writer {
                 view,
                 states,
-                changes: Sorter::default(),
+                changes: Sorter::new(options),
                 reader: PageReader::default(),
                 archived_through: layout.archived_through(),
                 cleared: Vec::new(),
@@ -336,15 +338,15 @@ impl PagedEngine {
         let inputs = partitions.map(|partition| (&partition.span, view.batches(partition, None)));
         grouper.begin_flush();
         let (run, spans) =
-            compaction::pack(inputs, &self.tables, |id| grouper.add(id, &view.options))?;
+            compaction::pack(inputs, &self.tables, |key, id| grouper.add(key, id, &view.options))?;
         let group = grouper.end_flush(&run, &view.layout, &self.tables)?;
         Ok(Some(Flushed { run, spans, group }))
     }
 
     fn apply(&self, write: &Write, writer: &mut Writer) -> Result<()> {
         match write {
-            Write::Changes(encoded) => writer.add_changes(encoded)?,
-            Write::Implied(implied) => writer.add_implied(implied)?,
+            Write::Changes(encoded) => writer.add(|writer| writer.add_page(encoded))?,
+            Write::Implied(it) => writer.add(|writer| Ok(it.0.add_to(&mut writer.changes)?))?,
             Write::State(range, Some(state)) => drop(writer.states.insert(*range, state.clone())),
             Write::State(range, None) => drop(writer.states.remove(range)),
             Write::Clear(span) => writer.clear(span, |_| Vec::new()),
@@ -453,37 +455,41 @@ fn as_answer(error: Error) -> Result<Answer> {
 }
 
 impl Writer {
-    fn add_changes(&mut self, encoded: &Bytes) -> Result<()> {
-        let mut reader = mem::take(&mut self.reader);
-        reader.open(encoded.clone());
-        while reader.advance()? {
-            reader.unpack_key();
-            self.add(reader.key(), &reader.packed(), reader.bytes());
+    fn add_page(&mut self, encoded: &Bytes) -> Result<()> {
+        self.reader.open(encoded.clone());
+        while self.reader.advance()? {
+            self.changes.add(&self.reader.packed(), self.reader.bytes());
         }
-        self.reader = reader;
         Ok(())
     }
 
-    fn add_implied(&mut self, implied: &crate::Implied) -> Result<()> {
-        Ok(implied.0.for_each(&mut |key, entry| self.add(key, entry, entry.estimated_bytes()))?)
-    }
-
-    /// Adds one change, which takes about `encoded_bytes` on a page.
-    #[inline(always)]
-    fn add(&mut self, key: &[u8], entry: &Packed, encoded_bytes: u64) {
-        if entry.time <= self.archived_through {
-            let archived = &self.view.layout.find(key, entry.at()).catalog.progress.archived;
-            let is_new = entry.time > archived.at(key, entry.at());
-            assert!(is_new || entry.time == Timestamp::ZERO, "archived history is final");
+    /// Has `add` add some changes, which must not be to history that is archived.
+    fn add(&mut self, add: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        let first = self.changes.count();
+        add(self)?;
+        if self.changes.oldest() <= self.archived_through {
+            self.changes.visit(first, |entry| {
+                let archived = entry.key.spell(|key| {
+                    self.view
+                        .layout
+                        .find(key, entry.at())
+                        .catalog
+                        .progress
+                        .archived
+                        .at(key, entry.at())
+                });
+                let is_new = entry.time > archived;
+                assert!(is_new || entry.time == Timestamp::ZERO, "archived history is final");
+            });
         }
-        self.changes.add(key, entry, encoded_bytes, &self.view.options);
+        Ok(())
     }
 
     /// Moves the changes so far into the write buffer, as one batch.
     fn end_batch(&mut self) {
-        if !self.changes.is_empty() {
+        if self.changes.count() > 0 {
             let buffer = self.view.buffers.last().expect("there always is one");
-            let (batch, keys) = self.changes.finish(&self.view.options);
+            let (batch, keys) = self.changes.finish();
             buffer.add(batch, &keys);
             self.view.next_batch += 1;
         }
@@ -512,7 +518,7 @@ impl Writer {
             catalog.apply_to(Arc::make_mut(&mut self.view.layout));
         }
         chunk.for_each(|entry| {
-            self.changes.add(entry.key(), &entry.packed(), entry.bytes(), &self.view.options);
+            self.changes.add(&entry.packed(), entry.bytes());
             Ok(())
         })
     }

@@ -8,7 +8,6 @@
 
 use std::{
     hint::black_box,
-    mem,
     time::{Duration, Instant},
 };
 
@@ -17,7 +16,7 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use rand_distr::{Distribution, LogNormal, Zipf};
 use slab::Slab;
 use tally_ledger::{AccountId, Leg, Transfer, TransferId};
-use tally_storage::{Answer, ChangeSource, RecordFilter};
+use tally_storage::{Answer, ChangeSource, Options, RecordFilter, Sorter};
 use tally_txn::*;
 use tally_types::*;
 
@@ -272,8 +271,8 @@ impl Range {
             totals.applying += began.elapsed();
         }
         if is_sweep {
-            let (began, implied) = (Instant::now(), mem::take(&mut self.follower.1));
-            implied.for_each(&mut |key, change| _ = black_box((key, change))).expect("it is sound");
+            let (began, implied) = (Instant::now(), self.follower.1.take());
+            implied.add_to(black_box(&mut Sorter::new(Options::TINY))).expect("it is sound");
             drop(implied);
             totals.implying += began.elapsed();
         }

@@ -22,16 +22,16 @@ mod implied;
 mod log;
 mod outcomes;
 mod segment;
+mod segments;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tally_types::{Action, Attempt, Key, Span, Timestamp, Value};
 
 pub use self::implied::ImpliedChanges;
 pub(crate) use self::log::{ClosedLocks, LockLog, LockNumber, OutcomeLayout};
-use self::{log::SegmentSummary, segment::LockChange};
+use self::{log::SegmentSummary, segment::LockChange, segments::Segments};
 
 /// A prepared operation on one row.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -123,7 +123,7 @@ impl LockTable {
             }
         }
         let mut locks = Locks::default();
-        locks.extend(0, Bytes::copy_from_slice(segment.bytes()));
+        locks.extend(0, segment.bytes());
         locks
     }
 }
@@ -131,25 +131,24 @@ impl LockTable {
 /// A range's intents and staging records, encoded. Each belongs to one key, and follows that key
 /// through splits and merges.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Locks(VecDeque<Bytes>);
+pub struct Locks(Segments);
 
 impl Locks {
     /// Prefetches what the next redo will touch.
     pub fn prefetch(&self) {
-        self.0.front().into_iter().chain(self.0.back()).for_each(tally_types::prefetch);
+        self.0.prefetch();
     }
 
     /// Keeps only the last `kept` segments, and adds `segment` unless it is empty.
-    pub(crate) fn extend(&mut self, kept: usize, segment: Bytes) {
-        self.0.drain(..self.0.len().saturating_sub(kept));
-        if !segment.is_empty() {
-            self.0.push_back(segment);
-        }
+    #[inline]
+    pub(crate) fn extend(&mut self, kept: usize, segment: &[u8]) {
+        self.0.keep_last(kept);
+        self.0.push(segment);
     }
 
     pub(crate) fn decode(&self) -> LockTable {
         let mut table = LockTable::default();
-        for segment in &self.0 {
+        for segment in self.0.iter() {
             let first = table.names.len() as u64;
             table.segments.push(SegmentSummary { first, current: 0, bytes: segment.len() });
             segment::decode(segment, |change, bytes| table.apply(change, bytes))
@@ -168,12 +167,12 @@ impl Locks {
     /// Takes in a neighbour's locks.
     pub fn absorb(&mut self, other: Self) {
         // Encoded afresh, they have no removals, which could be taken to mean this range's locks.
-        self.0.extend(other.decode().encode(|_| true).0);
+        other.decode().encode(|_| true).0.iter().for_each(|segment| self.0.push(segment));
     }
 
     /// The size of the encoded locks.
     pub fn bytes(&self) -> usize {
-        self.0.iter().map(Bytes::len).sum()
+        self.0.bytes()
     }
 
     /// How many intents and staging records there are. This decodes them all.

@@ -41,19 +41,21 @@ pub struct Redo {
 impl Redo {
     /// Brings `locks` up to date, adds to `implied`, and returns the other [`Change`]s for the engine, encoded.
     pub fn apply_to(self, locks: &mut Locks, implied: &mut ImpliedChanges) -> Bytes {
-        let mut rest = self.body;
-        // A copy, or a lock that lasts would keep its whole entry in memory.
-        let segment = Bytes::copy_from_slice(&take(&mut rest, self.lock_bytes));
-        // So would the changes, while they wait for the engine.
-        if segment.len() > rest.len().max(KEPT_CAPACITY) {
-            rest = Bytes::copy_from_slice(&rest);
-        }
-        if let Some(OutcomeLayout { spent_bytes, bytes, reach, implied_bytes }) = self.outcomes {
-            let own = if spent_bytes > 0 { take(&mut rest, spent_bytes) } else { segment.clone() };
-            implied.add((locks, reach), own, take(&mut rest, bytes), implied_bytes);
+        let mut rest = &self.body[..];
+        let segment = take(&mut rest, self.lock_bytes);
+        match self.outcomes {
+            Some(layout) => {
+                let spent = take(&mut rest, layout.spent_bytes);
+                implied.add(locks, [segment, spent, take(&mut rest, layout.bytes)], layout);
+            }
+            None => implied.pass(segment),
         }
         locks.extend(self.kept_segments, segment);
-        rest
+        // Or the changes would keep the locks in memory, while they wait for the engine.
+        if segment.len() > rest.len().max(KEPT_CAPACITY) {
+            return Bytes::copy_from_slice(rest);
+        }
+        self.body.slice_ref(rest)
     }
 
     /// As [`Self::apply_to`], but spells out all the changes at once.
@@ -71,8 +73,8 @@ impl Redo {
     }
 }
 
-fn take(body: &mut Bytes, bytes: usize) -> Bytes {
-    body.split_to(bytes.min(body.len()))
+fn take<'a>(body: &mut &'a [u8], bytes: usize) -> &'a [u8] {
+    body.split_off(..bytes.min(body.len())).expect("it has so many")
 }
 
 impl From<format9::Redo> for Redo {

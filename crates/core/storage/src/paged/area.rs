@@ -134,10 +134,10 @@ impl Epochs {
         chunk.for_each(|entry| {
             let key = entry.key();
             if is_collected(key) {
-                return self.collected.add_packed(key, &entry.packed(), &mut self.table);
+                return self.collected.add_packed(&entry.packed(), &mut self.table);
             }
             let epoch = self.ends.partition_point(|end| *end < entry.time());
-            self.histories[epoch].add_packed(key, &entry.packed(), &mut self.table)?;
+            self.histories[epoch].add_packed(&entry.packed(), &mut self.table)?;
             if entry.is_record() || self.ends.is_empty() {
                 return Ok(());
             }

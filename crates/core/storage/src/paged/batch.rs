@@ -8,7 +8,8 @@
 //! ```
 //!
 //! Each number leaves out its high bytes that are zero, and `lengths` has four bits for each. So no number waits for
-//! the one before, as varints do. What many entries share, such as a row's currency, is in the batch's lists.
+//! the one before, as varints do. What many entries share, such as a row's currency, is in the batch's lists. A record
+//! also keeps its key's hash, since the key would have to be spelled out to hash it again.
 
 use std::ops::Range;
 
@@ -16,9 +17,10 @@ use tally_types::{Attempt, Head, Key, Outcome, Position, Row, Span, Timestamp};
 
 use super::{
     key_codec::{PackedKey, Shape},
+    order::Spot,
     page::{Body, Packed, is_alike},
-    sorter::Spot,
-    varint::{self, signed, zigzag},
+    sink::{MAX_SHORT_BYTES, Output, Sink},
+    varint::{signed, zigzag},
 };
 
 const NUMBERS: usize = 8;
@@ -76,43 +78,89 @@ fn share<T>(list: &mut Vec<T>, is_same: impl Fn(&T) -> bool, make: impl FnOnce()
 /// Zero stands for `None`.
 #[inline]
 fn optional(number: Option<u64>) -> u64 {
-    number.map_or(0, |it| it + 1)
+    number.map_or(0, |it| it.wrapping_add(1))
+}
+
+/// A row's place in the lists of one batch.
+#[derive(Clone, Copy, Debug)]
+pub struct SharedRow(u64);
+
+/// All of an entry but its key and its time.
+pub struct Fields<'a> {
+    kind: u64,
+    numbers: [u64; 5],
+    last: &'a [u8],
+}
+
+impl Fields<'_> {
+    pub fn forgotten(bytes: u64) -> Self {
+        Self { kind: FORGOTTEN, numbers: [bytes, 0, 0, 0, 0], last: &[] }
+    }
+
+    #[inline(always)]
+    pub fn is_record(&self) -> bool {
+        self.kind == RECORD
+    }
 }
 
 impl Shared {
+    /// The fields of a record, given its key's hash and its time.
+    #[inline(always)]
+    pub fn record<'a>(
+        &mut self,
+        (hash, time): (u64, Timestamp),
+        Attempt { began, incarnation }: Attempt,
+        outcome: &Outcome,
+        (memo, owner_place): (&'a [u8], Option<u8>),
+    ) -> Fields<'a> {
+        let is_same = |it: &(u32, Outcome)| it.0 == incarnation && it.1 == *outcome;
+        let ending = share(&mut self.endings, is_same, || (incarnation, outcome.clone()));
+        let (earlier, place) = (time.0.wrapping_sub(began.0), optional(owner_place.map(u64::from)));
+        Fields { kind: RECORD, numbers: [ending, earlier, place, hash, 0], last: memo }
+    }
+
+    /// The fields of a version of the row at `key`.
+    #[inline(always)]
+    pub fn version<'a>(
+        &mut self,
+        key: PackedKey<&[u8]>,
+        (row, total): (Option<SharedRow>, i64),
+        delta: i64,
+        cause: Option<PackedKey<&'a [u8]>>,
+        tied: &[(i64, Option<Key>)],
+    ) -> Fields<'a> {
+        let tied = (!tied.is_empty()).then(|| share(&mut self.tied, |_| false, || tied.to_vec()));
+        let lists = optional(row.map(|row| row.0)) | optional(tied) << 32;
+        let (shape, owner, last) = match cause {
+            Some(it) => {
+                (self.shape(it.shape, CAUSE).wrapping_add(1), it.owner ^ key.owner, it.name)
+            }
+            None => (0, 0, &[][..]),
+        };
+        Fields { kind: VERSION, numbers: [lists, zigzag(total), zigzag(delta), shape, owner], last }
+    }
+
     /// Appends an entry to `out`.
     #[inline(always)]
-    pub fn write(&mut self, entry: &Packed, out: &mut Vec<u8>) {
-        let (kind, [a, b, c, d, e], last) = match entry.body {
-            Body::Record {
-                attempt: Attempt { began, incarnation },
-                outcome,
-                memo,
-                owner_place,
-            } => {
-                let is_same = |it: &(u32, Outcome)| it.0 == incarnation && it.1 == *outcome;
-                let ending = share(&mut self.endings, is_same, || (incarnation, outcome.clone()));
-                let (earlier, place) =
-                    (entry.time.0.wrapping_sub(began.0), owner_place.map(u64::from));
-                (RECORD, [ending, earlier, optional(place), 0, 0], memo)
-            }
-            Body::Version { row, total, delta, cause, tied } => {
-                let row = optional(row.map(|row| self.row(row)));
-                let tied = optional(
-                    (!tied.is_empty()).then(|| share(&mut self.tied, |_| false, || tied.to_vec())),
-                );
-                let shape = optional(cause.map(|cause| self.shape(cause.shape, CAUSE)));
-                let (owner, name) =
-                    cause.map_or((0, &[][..]), |it| (it.owner ^ entry.key.owner, it.name));
-                (VERSION, [row | tied << 32, zigzag(total), zigzag(delta), shape, owner], name)
-            }
-            Body::Forgotten { bytes } => (FORGOTTEN, [bytes, 0, 0, 0, 0], &[][..]),
+    pub fn write(
+        &mut self,
+        (key, time): (PackedKey<&[u8]>, Timestamp),
+        Fields { kind, numbers: [a, b, c, d, e], last }: Fields,
+        out: &mut Output,
+    ) {
+        let time = zigzag(time.0.wrapping_sub(self.time.0) as i64);
+        let kind = self.shape(key.shape, kind).wrapping_mul(KINDS) | kind;
+        let (start, numbers) = (out.len(), [key.owner, time, kind, a, b, c, d, e]);
+        let lengths = if key.name.len().max(last.len()) <= MAX_SHORT_BYTES {
+            let mut window = out.window();
+            let lengths = put_entry(numbers, [key.name, last], &mut window);
+            let end = window.end();
+            out.advance(end);
+            lengths
+        } else {
+            put_large_entry(numbers, [key.name, last], out)
         };
-        let time = zigzag(entry.time.0.wrapping_sub(self.time.0) as i64);
-        let kind = self.shape(entry.key.shape, kind) * KINDS + kind;
-        put_numbers([entry.key.owner, time, kind, a, b, c, d, e], out);
-        varint::put_bytes(out, entry.key.name);
-        varint::put_bytes(out, last);
+        out.as_mut_slice()[start..][..size_of::<u32>()].copy_from_slice(&lengths.to_le_bytes());
     }
 
     #[inline(always)]
@@ -124,8 +172,8 @@ impl Shared {
     }
 
     #[inline]
-    fn row(&mut self, row: &Row) -> u64 {
-        share(&mut self.rows, |it| is_alike(it, row), || Row { total: 0, ..row.clone() })
+    pub fn row(&mut self, row: &Row) -> SharedRow {
+        SharedRow(share(&mut self.rows, |it| is_alike(it, row), || Row { total: 0, ..row.clone() }))
     }
 
     /// The key, the time and the kind of the entry with which `bytes` begin, and where its key's name ends.
@@ -133,7 +181,7 @@ impl Shared {
     fn read_key<'a>(&self, bytes: &'a [u8]) -> (PackedKey<&'a [u8]>, Timestamp, u64, usize) {
         let ([owner, time, kind], start) = (take_numbers(bytes), numbers_end(bytes));
         let shape = self.shapes[(kind / KINDS) as usize];
-        let end = start + shape.name_bytes();
+        let end = start.wrapping_add(shape.name_bytes());
         let time = Timestamp(self.time.0.wrapping_add_signed(signed(time)));
         (PackedKey { owner, shape, name: &bytes[start..end] }, time, kind % KINDS, end)
     }
@@ -145,9 +193,9 @@ impl Shared {
         (Spot::of(key, if kind == RECORD { Timestamp::MAX } else { time }), time)
     }
 
-    /// The entry that takes the first `length` of `bytes`.
+    /// The entry that takes the first `length` of `bytes`, and its key's hash if it is a record.
     #[inline(always)]
-    pub fn read<'a>(&'a self, bytes: &'a [u8], length: usize) -> Packed<'a> {
+    pub fn read<'a>(&'a self, bytes: &'a [u8], length: usize) -> (Packed<'a>, Option<u64>) {
         let (key, time, kind, name_end) = self.read_key(bytes);
         let ([_, _, _, a, b, c, d, e], last) = (take_numbers(bytes), &bytes[name_end..length]);
         let owner = key.owner;
@@ -177,7 +225,7 @@ impl Shared {
             },
             _ => Body::Forgotten { bytes: a },
         };
-        Packed { key, time, body }
+        (Packed { key, time, body }, (kind == RECORD).then_some(d))
     }
 
     /// About how much memory it takes.
@@ -194,24 +242,27 @@ impl Shared {
     }
 }
 
-/// What must follow the last entry.
+/// What must follow the last entry. Its contents do not matter.
 pub const SLACK: &[u8] = &[0; WINDOW];
 
+/// Returns the lengths, and leaves room for them.
 #[inline(always)]
-fn put_numbers(numbers: [u64; NUMBERS], out: &mut Vec<u8>) {
-    const ROOM: usize = size_of::<u32>() + NUMBERS * 8;
-    let start = out.len();
-    out.extend_from_slice(&[0; ROOM]);
-    let window: &mut [u8; ROOM] = out.last_chunk_mut().expect("it was just added");
-    let (mut lengths, mut end) = (0u32, size_of::<u32>());
+fn put_entry(numbers: [u64; NUMBERS], [name, last]: [&[u8]; 2], out: &mut impl Sink) -> u32 {
+    let mut lengths = 0;
+    out.word(0, size_of::<u32>() as u8);
     for (place, number) in numbers.into_iter().enumerate() {
-        let length = (u64::BITS - number.leading_zeros()).div_ceil(8);
-        window[end..end + 8].copy_from_slice(&number.to_le_bytes());
+        let length = (u64::BITS + 7 - number.leading_zeros()) / 8;
+        out.word(number, length as u8);
         lengths |= length << (4 * place);
-        end += length as usize;
     }
-    window[..size_of::<u32>()].copy_from_slice(&lengths.to_le_bytes());
-    out.truncate(start + end);
+    out.bytes(name);
+    out.bytes(last);
+    lengths
+}
+
+#[inline(never)]
+fn put_large_entry(numbers: [u64; NUMBERS], strings: [&[u8]; 2], out: &mut Output) -> u32 {
+    put_entry(numbers, strings, out)
 }
 
 /// The first `N` numbers of the entry with which `bytes` begin.
@@ -284,7 +335,7 @@ impl Batch {
 
     #[inline(always)]
     fn entry(&self, index: usize) -> Packed<'_> {
-        self.shared.read(self.bytes_from(index), self.length(index))
+        self.shared.read(self.bytes_from(index), self.length(index)).0
     }
 
     #[inline(always)]

@@ -6,14 +6,14 @@
 
 use std::ops::Range;
 
-use tally_types::{Span, is_collected, prefetch};
+use tally_types::{Span, prefetch};
 
 use super::{
     batch::{Batch, Shared},
     cursor::Wanted,
+    order::{Keep, Order, Spot},
     page::Packed,
     run::Run,
-    sorter::{Order, Spot},
 };
 
 /// A slice takes a *quota* of entries from each batch at most. The first slice has the lowest.
@@ -50,8 +50,7 @@ pub struct BatchMerge<'a> {
     wanted: Wanted,
     quota: usize,
     /// The entries of the present slice.
-    entries: Vec<Found<'a>>,
-    order: Order,
+    order: Order<Found<'a>>,
     /// How many of them have been read.
     read: usize,
 }
@@ -68,31 +67,20 @@ impl<'a> BatchMerge<'a> {
         };
         let sources =
             runs.into_iter().filter(|run| wanted.may_be_in(run)).filter_map(source).collect();
-        let (entries, order) = Default::default();
-        Self { sources, wanted, quota: MIN_QUOTA, entries, order, read: 0 }
+        Self { sources, wanted, quota: MIN_QUOTA, order: Order::default(), read: 0 }
     }
 
-    /// Gives `take` what is left of the present slice, for as long as it wants more.
+    /// The next entry of the present slice. A record comes with its key's rank and hash.
     #[inline(always)]
-    pub fn read_slice<E>(
-        &mut self,
-        mut take: impl FnMut(&Packed) -> Result<bool, E>,
-    ) -> Result<(), E> {
-        while let Some(number) = self.order.get(self.read) {
-            // A slice is larger than the nearest cache, and a mispredicted branch exposes every load.
-            let ahead = |distance| self.order.get(self.read + distance).map(|it| &self.entries[it]);
-            ahead(2 * PREFETCH_DISTANCE).into_iter().for_each(prefetch);
-            ahead(PREFETCH_DISTANCE)
-                .and_then(|it| it.bytes.first_chunk::<48>())
-                .into_iter()
-                .for_each(prefetch);
-            let Found { shared, bytes, length } = self.entries[number];
-            self.read += 1;
-            if !take(&shared.read(bytes, length))? {
-                break;
-            }
+    pub fn next_in_slice(&mut self) -> Option<(Packed<'a>, Option<(u128, u64)>)> {
+        let (rank, &Found { shared, bytes, length }) = self.order.get(self.read)?;
+        // A slice is larger than the nearest cache, and a mispredicted branch exposes every load.
+        if let Some((_, soon)) = self.order.get(self.read.wrapping_add(PREFETCH_DISTANCE)) {
+            soon.bytes.first_chunk::<48>().into_iter().for_each(prefetch);
         }
-        Ok(())
+        self.read += 1;
+        let (entry, hash) = shared.read(bytes, length);
+        Some((entry, hash.map(|hash| (rank, hash))))
     }
 
     /// Makes sure that the present slice has an entry left, unless there are no more.
@@ -117,8 +105,7 @@ impl<'a> BatchMerge<'a> {
 
     fn take_slice(&mut self) {
         let (end, mut passed, ahead) = (self.end_of_slice(), 0, self.quota + PREFETCH_DISTANCE);
-        let Self { sources, wanted, entries, order, .. } = self;
-        entries.clear();
+        let Self { sources, wanted, order, .. } = self;
         order.clear();
         for source in sources.iter_mut().filter(|it| end.is_none_or(|end| it.rank <= end.rank)) {
             let (batch, first, mut head) = (source.batch, source.next, None::<Spot>);
@@ -135,14 +122,10 @@ impl<'a> BatchMerge<'a> {
                 if wanted.has(spot.is_record(), time)
                     && !head.is_some_and(|it| it.has_key_of(&spot))
                 {
-                    order.add(&spot);
-                    entries.push(Found {
-                        shared: &batch.shared,
-                        bytes,
-                        length: batch.length(source.next),
-                    });
+                    let length = batch.length(source.next);
+                    order.add(&spot, Found { shared: &batch.shared, bytes, length });
                     // A tombstone may hide the newest version of a collected row.
-                    if wanted.heads_only && !is_collected(&spot.rank.to_be_bytes()) {
+                    if wanted.heads_only && !spot.key.is_collected() {
                         head = Some(spot);
                     }
                 }
@@ -151,7 +134,7 @@ impl<'a> BatchMerge<'a> {
             passed += source.next - first;
         }
         sources.retain(|source| source.next < source.end);
-        order.sort(0..entries.len(), |it| entries[it].shared.read_spot(entries[it].bytes).0);
+        order.sort(Keep::First, |it| it.shared.read_spot(it.bytes).0);
         self.read = 0;
         if passed < SLICE_ENTRIES {
             let most = MAX_SLICE_ENTRIES / self.sources.len().max(1);

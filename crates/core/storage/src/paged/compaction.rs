@@ -24,9 +24,9 @@ use super::{
     batch_merge::BatchMerge,
     cursor::{Merge, Wanted},
     eviction::Eviction,
+    key_codec::PackedKey,
     layout::{Layout, Partition},
     levels::{self, Level},
-    page::Body,
     run::{Kind, Run, RunWriter},
     scrub::Verified,
     table::{TableWriter, Tables},
@@ -143,14 +143,14 @@ impl Compaction {
 }
 
 /// Stores one run with what some batches, newest first, have of each span. Also returns the spans of which
-/// they had anything. `note_record` is given the key of each record, in order.
+/// they had anything. `note_record` is given the key of each record, in order, with its rank and its hash.
 pub fn pack<'a>(
     inputs: impl IntoIterator<Item = (&'a Span, Vec<Arc<Run>>)>,
     tables: &Arc<Tables>,
-    mut note_record: impl FnMut(&[u8]),
+    mut note_record: impl FnMut(PackedKey<&[u8]>, (u128, u64)),
 ) -> Result<(Arc<Run>, Vec<Span>)> {
     let (mut table, mut run) = (tables.create(), RunWriter::new(Kind::History, tables.options));
-    let (mut used, mut key) = (Vec::new(), Vec::new());
+    let mut used = Vec::new();
     if tables.memory.has_room_for_new_heads(0) {
         run.make_heads();
     }
@@ -158,13 +158,12 @@ pub fn pack<'a>(
         let mut merge = BatchMerge::open(batches.iter().map(|it| &**it), span, Wanted::ALL);
         used.extend(merge.fill().then(|| span.clone()));
         while merge.fill() {
-            merge.read_slice(|entry| {
-                entry.key.unpack(&mut key);
-                if matches!(entry.body, Body::Record { .. }) {
-                    note_record(&key);
+            while let Some((entry, id)) = merge.next_in_slice() {
+                if let Some(id) = id {
+                    note_record(entry.key, id);
                 }
-                run.add_packed(&key, entry, &mut table).map(|()| true)
-            })?;
+                run.add_known(&entry, id, &mut table)?;
+            }
         }
     }
     let (root, heads) = run.finish_with_heads(&mut table)?;
@@ -181,7 +180,7 @@ fn merge(inputs: &[Input], kind: Kind, options: Options, table: &mut TableWriter
         let mut merge = Merge::open(&runs, &input.span, Wanted::ALL)?;
         while let Some(entry) = merge.peek() {
             if !(input.is_oldest && entry.is_forgotten()) {
-                run.add_packed(entry.key(), &entry.packed(), table)?;
+                run.add_packed(&entry.packed(), table)?;
             }
             merge.advance()?;
         }
@@ -197,7 +196,7 @@ fn checkpoint(inputs: &[Input], options: Options, table: &mut TableWriter) -> Re
         runs.extend(input.checkpoint.clone());
         let mut merge = Merge::open(&runs, &input.span, Wanted::heads_at(Timestamp::MAX))?;
         while let Some(newest) = merge.peek() {
-            run.add_packed(newest.key(), &newest.packed().head(), table)?;
+            run.add_packed(&newest.packed().head(), table)?;
             merge.skip_row()?;
         }
     }

@@ -3,7 +3,6 @@
 use std::{
     cmp::Ordering,
     collections::{BinaryHeap, binary_heap::PeekMut},
-    convert::Infallible,
     sync::Arc,
 };
 
@@ -192,10 +191,11 @@ impl<'a> Cursor<'a> {
                 if !merge.fill() {
                     return Ok(false);
                 }
-                let Ok(()) = merge.read_slice(|entry| {
-                    page.add_packed(entry);
-                    Ok::<_, Infallible>(page.bytes() < BUFFERED_PAGE_BYTES)
-                });
+                while page.bytes() < BUFFERED_PAGE_BYTES
+                    && let Some((entry, _)) = merge.next_in_slice()
+                {
+                    page.add_packed(&entry);
+                }
                 Some(page.finish())
             }
         };

@@ -21,12 +21,12 @@ use std::{
     },
 };
 
-use tally_types::{Key, Position, rank, testhooks::reached};
+use tally_types::{Key, Position, testhooks::reached};
 
 use super::{
     Options,
     filter::FilterWriter,
-    key_codec::name,
+    key_codec::PackedKey,
     layout::Layout,
     levels::SavedLevel,
     resident::Charge,
@@ -146,20 +146,22 @@ impl Grouper {
         self.cuts = vec![Key::default()];
     }
 
-    /// Takes the key of the flush's next record.
-    #[inline]
-    pub fn add(&mut self, key: &[u8], options: &Options) {
+    /// Takes the key of the flush's next record, with its rank and its hash.
+    #[inline(always)]
+    pub fn add(&mut self, key: PackedKey<&[u8]>, (rank, hash): (u128, u64), options: &Options) {
         self.flushed_ids += 1;
         if self.flushed_ids.is_multiple_of(ids_per_cut(options)) {
-            self.cuts.push(Key::new(key));
+            self.cuts.push(key.spell(Key::new));
         }
-        let is_reached = |next: &Shard| next.first.rank() <= rank(key) && *next.first <= *key;
+        let is_reached =
+            |next: &Shard| next.first.rank() <= rank && key.spell(|key| *next.first <= *key);
         while self.shards.get(self.shard + 1).is_some_and(is_reached) {
             self.shard += 1;
         }
         if let Some(shard) = self.shards.get_mut(self.shard) {
-            shard.filter.add(options.hash(key));
-            (shard.ids, shard.highest_id) = (shard.ids + 1, shard.highest_id.max(rank(name(key))));
+            shard.filter.add(hash);
+            shard.ids += 1;
+            key.raise_to_name(rank, &mut shard.highest_id);
         }
     }
 

@@ -8,13 +8,11 @@
 use std::cmp::Ordering;
 
 use bytes::Bytes;
-use tally_types::{Head, is_collected, prefetch, rank};
+use tally_types::{Head, prefetch, rank};
 
 use super::{
-    cursor::RANK_BYTES,
-    key_codec::STEM_RANK,
+    key_codec::{PackedKey, STEM_RANK},
     page::{Body, Packed, PageReader, PageWriter},
-    varint,
 };
 use crate::Result;
 
@@ -53,31 +51,42 @@ pub struct HeadsWriter {
     starts: Vec<Start>,
     page: PageWriter,
     count: usize,
-    /// The last row's rank, and its key.
-    last_row: (u128, Vec<u8>),
+}
+
+/// Tells the first version of each row from the others.
+#[derive(Default)]
+pub struct LastRow(Option<PackedKey<()>>, Vec<u8>);
+
+impl LastRow {
+    /// Takes the key of the next version, and returns whether it is that of another row.
+    #[inline(always)]
+    pub fn replace(&mut self, key: PackedKey<&[u8]>) -> bool {
+        let stem = key.map(|_| ());
+        let is_same =
+            self.0.replace(stem) == Some(stem) && (key.name.is_empty() || self.1 == key.name);
+        if !is_same && !key.name.is_empty() {
+            key.name.clone_into(&mut self.1);
+        }
+        !is_same
+    }
 }
 
 impl HeadsWriter {
-    /// Takes the section's next entry. A collected row has no head, since a tombstone elsewhere may hide it.
-    #[inline]
-    pub fn add(&mut self, key: &[u8], entry: &Packed) {
-        if !matches!(entry.body, Body::Version { .. }) || is_collected(key) {
+    /// Takes the section's first entry of a row. A collected row has no head, since a tombstone elsewhere may hide it.
+    #[inline(always)]
+    pub fn add(&mut self, entry: &Packed) {
+        let Body::Version { row, total, .. } = entry.body else { return };
+        if entry.key.is_collected() {
             return;
         }
-        let (rank, (last_rank, last_key)) = (entry.key.rank(), &mut self.last_row);
-        let has_rank = self.count > 0 && rank == *last_rank && key.len() == last_key.len();
-        if has_rank && (key.len() <= RANK_BYTES || key == last_key) {
-            return;
-        }
-        *last_rank = rank;
-        last_key.clear();
-        varint::put_bytes(last_key, key);
         if self.count.is_multiple_of(HEADS_PER_PAGE) {
             self.end_page();
+            let rank = entry.key.rank();
             let rank = [(rank >> 64) as u64, rank as u64];
             self.starts.push(Start { rank, offset: self.pages.len() });
         }
-        self.page.add_packed(&entry.head());
+        let body = Body::Version { row, total, delta: 0, cause: None, tied: &[] };
+        self.page.add_packed(&Packed { body, ..*entry });
         self.count += 1;
     }
 
@@ -101,13 +110,12 @@ impl HeadsWriter {
 impl Heads {
     /// Takes them from consecutive pages.
     pub fn of(pages: impl Iterator<Item = Result<Bytes>>) -> Result<Self> {
-        let (mut entry, mut heads) = <(PageReader, HeadsWriter)>::default();
+        let (mut entry, mut heads, mut last) = <(PageReader, HeadsWriter, LastRow)>::default();
         for page in pages {
             entry.open(page?);
             while entry.advance()? {
-                if !entry.is_record() {
-                    entry.unpack_key();
-                    heads.add(entry.key(), &entry.packed());
+                if !entry.is_record() && last.replace(entry.packed_key()) {
+                    heads.add(&entry.packed());
                 }
             }
         }

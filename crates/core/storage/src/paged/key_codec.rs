@@ -15,11 +15,20 @@
 
 use std::{cmp::Ordering, mem};
 
-use tally_types::{Key, rank};
+use tally_types::{Key, is_collected, rank};
 
-use super::varint;
+use super::{
+    sink::{MAX_SHORT_BYTES, Sink, copy_short},
+    varint,
+};
 
 const STEM: usize = 10;
+/// How much of its name a key's rank has.
+const RANKED: usize = size_of::<u128>() - STEM;
+/// A name of up to so many packed bytes, such as a UUID, is *short*, and is never on the heap.
+const SHORT: usize = 16;
+/// Room for a key whose name is short, or would be as hexadecimal text.
+type Spelled = [u8; 48];
 /// Where the digits of a UUID lie. There is a hyphen between each two groups.
 const UUID_GROUPS: [(usize, usize); 5] = [(0, 8), (9, 13), (14, 18), (19, 23), (24, 36)];
 
@@ -54,17 +63,22 @@ fn stem(key: &[u8]) -> [u8; STEM] {
     })
 }
 
-/// All of a key but its owner and its packed name. It is one word, so that it moves in a register: the form,
-/// and below that the *frame*, which is the stem's first byte, its last, and its length.
+/// All of a key but its owner and its packed name. It is one word, so that it moves in a register: the form, then the
+/// packed name's length if that fits in a byte, and then the *frame*, which is the stem's first byte, its last, and its length.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Shape(u64);
 
 impl Shape {
     const FRAME_BITS: u32 = 24;
+    const FORM_SHIFT: u32 = 32;
 
-    #[inline]
+    #[inline(always)]
     fn new([first, last, length]: [u8; 3], form: u64) -> Self {
-        Self(form << Self::FRAME_BITS | u64::from(u32::from_le_bytes([first, last, length, 0])))
+        let name_bytes = packed_length(form).min(u8::MAX.into()) as u8;
+        Self(
+            form << Self::FORM_SHIFT
+                | u64::from(u32::from_le_bytes([first, last, length, name_bytes])),
+        )
     }
 
     #[inline]
@@ -74,23 +88,24 @@ impl Shape {
 
     #[inline]
     fn form(self) -> u64 {
-        self.0 >> Self::FRAME_BITS
+        self.0 >> Self::FORM_SHIFT
     }
 
     /// The length of a key with this shape.
     #[inline]
     pub fn key_bytes(self) -> usize {
-        usize::from(self.frame()[2]) + (self.form() / 4) as usize
+        usize::from(self.frame()[2]).wrapping_add((self.form() / 4) as usize)
     }
 
     /// The length of its packed name.
     #[inline]
     pub fn name_bytes(self) -> usize {
-        let length = (self.form() / 4) as usize;
-        match self.form() % 4 {
-            RAW => length,
-            HEX => length.div_ceil(2),
-            _ => 16,
+        match (self.0 >> Self::FRAME_BITS) as u8 {
+            u8::MAX => {
+                std::hint::cold_path();
+                packed_length(self.form())
+            }
+            length => length.into(),
         }
     }
 
@@ -101,36 +116,55 @@ impl Shape {
         first << 120 | u128::from(owner) << 56 | last << 48
     }
 
-    /// Puts the key with this shape, owner and packed name in `key`, and returns its rank.
+    /// Spells the key with this shape, owner and packed name at the start of `key`, which has room for it.
     #[inline(always)]
-    fn unpack(self, owner: u64, packed: &[u8], key: &mut Vec<u8>) -> u128 {
-        let stem = self.stem_rank(owner);
-        key.clear();
-        key.extend_from_slice(&stem.to_be_bytes());
-        key.truncate(self.frame()[2].into());
+    fn spell_short(self, owner: u64, packed: &[u8], key: &mut Spelled) {
+        key[..size_of::<u128>()].copy_from_slice(&self.stem_rank(owner).to_be_bytes());
         if self.form() == RAW {
-            return stem;
+            return;
         }
-        self.unpack_name(packed, key);
-        rank(key)
-    }
-
-    fn unpack_name(self, packed: &[u8], key: &mut Vec<u8>) {
-        let end = key.len() + (self.form() / 4) as usize;
+        let (name, mut padded) = (&mut key[STEM..], [0; MAX_SHORT_BYTES]);
+        copy_short(packed, &mut padded);
+        let quarter = |number: usize| digits(padded.as_chunks().0[number]);
         match self.form() % 4 {
-            RAW => varint::put_bytes(key, packed),
-            HEX => unpack_digits(packed, key),
-            _ => {
-                let (quarters, mut uuid) = (packed.as_chunks().0, [b'-'; 36]);
-                let digits = [0, 1, 2, 3].map(|quarter| digits(quarters[quarter]));
-                for (group, (from, to)) in UUID_GROUPS.into_iter().enumerate() {
-                    uuid[from..to]
-                        .copy_from_slice(&digits.as_flattened()[from - group..to - group]);
+            RAW => name[..MAX_SHORT_BYTES].copy_from_slice(&padded),
+            HEX => {
+                name[..16].copy_from_slice([quarter(0), quarter(1)].as_flattened());
+                if packed.len() > SHORT / 2 {
+                    name[16..32].copy_from_slice([quarter(2), quarter(3)].as_flattened());
                 }
-                key.extend_from_slice(&uuid);
+            }
+            _ => {
+                let digits = [quarter(0), quarter(1), quarter(2), quarter(3)];
+                for (group, (from, to)) in UUID_GROUPS.into_iter().enumerate() {
+                    name[from..to]
+                        .copy_from_slice(&digits.as_flattened()[from - group..to - group]);
+                    name[to] = b'-';
+                }
             }
         }
-        key.truncate(end);
+    }
+
+    /// Spells a longer key, which is no UUID.
+    #[inline(never)]
+    fn spell_long(self, owner: u64, packed: &[u8]) -> Vec<u8> {
+        let mut key = Vec::with_capacity(self.key_bytes() + 8);
+        key.extend_from_slice(&self.stem_rank(owner).to_be_bytes()[..STEM]);
+        match self.form() % 4 {
+            RAW => key.extend_from_slice(packed),
+            _ => unpack_digits(packed, &mut key),
+        }
+        key
+    }
+}
+
+#[inline(always)]
+fn packed_length(form: u64) -> usize {
+    let length = (form / 4) as usize;
+    match form % 4 {
+        RAW => length,
+        HEX => length.div_ceil(2),
+        _ => 16,
     }
 }
 
@@ -166,17 +200,78 @@ impl<'a> PackedKey<&'a [u8]> {
         Self { owner: owner(key), shape: Shape::new(frame, form), name: buffer }
     }
 
-    /// Spells the key out in `key`, and returns its rank.
+    /// The same for a key that its rank has all of.
     #[inline(always)]
+    pub fn of_rank(rank: u128, length: usize, buffer: &'a mut Vec<u8>) -> Self {
+        if length > STEM {
+            return Self::new(&rank.to_be_bytes()[..length], buffer);
+        }
+        let frame = [(rank >> 120) as u8, (rank >> (8 * RANKED)) as u8, length as u8];
+        let mask = !(u128::MAX >> (8 * length));
+        let (owner, frame) = match length {
+            STEM => ((rank >> 56) as u64, frame),
+            _ => (((rank & mask) >> 56) as u64, [((rank & mask) >> 120) as u8, 0, length as u8]),
+        };
+        Self { owner, shape: Shape::new(frame, RAW), name: &[] }
+    }
+
+    /// Shows `look` the key as it is spelled.
+    #[inline(always)]
+    pub fn spell<T>(self, look: impl FnOnce(&[u8]) -> T) -> T {
+        let mut short = [0; size_of::<Spelled>()];
+        let long;
+        let key = if self.name.len() <= SHORT || self.shape.key_bytes() <= STEM + MAX_SHORT_BYTES {
+            self.shape.spell_short(self.owner, self.name, &mut short);
+            &short[..]
+        } else {
+            long = self.shape.spell_long(self.owner, self.name);
+            &long[..]
+        };
+        look(&key[..self.shape.key_bytes()])
+    }
+
+    /// The key as it is spelled, if it is a whole stem and no more, as most rows' are.
+    #[inline(always)]
+    pub fn as_stem(self) -> Option<[u8; STEM]> {
+        let ([first, last, length], mut stem) = (self.shape.frame(), [0; STEM]);
+        (stem[0], stem[STEM - 1]) = (first, last);
+        stem[1..STEM - 1].copy_from_slice(&self.owner.to_be_bytes());
+        (self.shape.form() == RAW && usize::from(length) == STEM).then_some(stem)
+    }
+
+    /// Spells the key out in `key`, and returns its rank.
+    #[inline]
     pub fn unpack(self, key: &mut Vec<u8>) -> u128 {
-        self.shape.unpack(self.owner, self.name, key)
+        key.clear();
+        self.spell(|spelled| {
+            varint::put_bytes(key, spelled);
+            rank(spelled)
+        })
+    }
+
+    /// As [`is_collected`].
+    #[inline(always)]
+    pub fn is_collected(self) -> bool {
+        let [first, _, length] = self.shape.frame();
+        length > 0 && is_collected(&[first])
+    }
+
+    /// Raises `highest` to the rank of the key's name, given the `rank` of the key.
+    #[inline(always)]
+    pub fn raise_to_name(self, rank: u128, highest: &mut u128) {
+        if rank << (8 * STEM) >= *highest & !(u128::MAX >> (8 * RANKED)) {
+            *highest = self.rank_of_name().max(*highest);
+        }
+    }
+
+    #[inline(never)]
+    fn rank_of_name(self) -> u128 {
+        self.spell(|key| rank(name(key)))
     }
 
     /// The key's rank, without spelling it out.
     #[inline(always)]
     pub fn rank(self) -> u128 {
-        /// How much of the name a rank has.
-        const RANKED: usize = size_of::<u128>() - STEM;
         let (stem, form) = (self.shape.stem_rank(self.owner), self.shape.form());
         if form == RAW {
             return stem;
@@ -221,7 +316,10 @@ impl<'a> PackedKey<&'a [u8]> {
 #[derive(Debug, Default)]
 pub struct KeyCodec {
     shape: Shape,
-    packed: Vec<u8>,
+    /// The length of its packed name, which begins `short` if it is that, and otherwise is `long`.
+    length: usize,
+    short: [u8; 2 * SHORT],
+    long: Vec<u8>,
 }
 
 impl KeyCodec {
@@ -229,54 +327,59 @@ impl KeyCodec {
     pub const FLAG_BITS: u32 = 3;
 
     /// Forgets the last key, as at the start of a page.
+    #[inline]
     pub fn reset(&mut self) {
-        self.shape = Shape::default();
-        self.packed.clear();
+        (self.shape, self.length) = (Shape::default(), 0);
+    }
+
+    #[inline(always)]
+    fn name(&self) -> &[u8] {
+        if self.length <= SHORT { &self.short[..self.length] } else { &self.long }
+    }
+
+    #[inline(always)]
+    fn set_name(&mut self, name: &[u8]) {
+        self.length = name.len();
+        if name.len() <= SHORT {
+            copy_short(name, &mut self.short);
+        } else {
+            name.clone_into(&mut self.long);
+        }
     }
 
     /// The last key, given its owner.
-    #[inline]
+    #[inline(always)]
     pub fn key(&self, owner: u64) -> PackedKey<&[u8]> {
-        PackedKey { owner, shape: self.shape, name: &self.packed }
+        PackedKey { owner, shape: self.shape, name: self.name() }
     }
 
     /// Appends `key`, but for its owner. Returns the flags that [`Self::read`] needs.
     #[inline(always)]
-    pub fn write(&mut self, key: PackedKey<&[u8]>, out: &mut Vec<u8>) -> u64 {
-        if key.shape == self.shape && key.shape.form() == RAW {
-            0
-        } else {
-            self.write_name(key, out)
-        }
-    }
-
-    #[inline]
-    fn write_name(&mut self, key: PackedKey<&[u8]>, out: &mut Vec<u8>) -> u64 {
+    pub fn write(&mut self, key: PackedKey<&[u8]>, out: &mut impl Sink) -> u64 {
         let (before, mut flags) = (mem::replace(&mut self.shape, key.shape), 0);
         if key.shape != before {
+            std::hint::cold_path();
             if key.shape.frame() != before.frame() {
                 flags = FRAME;
-                out.extend_from_slice(&key.shape.frame());
+                out.word(key.shape.0, 3);
             }
             if key.shape.form() != before.form() {
                 flags |= FORM;
-                varint::put(out, key.shape.form());
+                out.wide_number(key.shape.form());
             }
         }
         if key.shape.form() == RAW {
-            self.packed.clear();
+            self.length = 0;
             return flags;
         }
-        let mut shared = key.name.iter().zip(&self.packed).take_while(|(a, b)| a == b).count();
-        if shared > 1 {
-            flags |= SHARED;
-            varint::put(out, shared as u64);
-        } else {
-            shared = 0;
+        let (last, mut rest) = (self.name(), key.name);
+        if last.first_chunk::<2>().is_some_and(|start| Some(start) == rest.first_chunk()) {
+            let shared = rest.iter().zip(last).take_while(|(a, b)| a == b).count();
+            (flags, rest) = (flags | SHARED, &rest[shared..]);
+            out.number(shared as u64);
         }
-        varint::put_bytes(out, &key.name[shared..]);
-        self.packed.clear();
-        varint::put_bytes(&mut self.packed, key.name);
+        out.bytes(rest);
+        self.set_name(key.name);
         flags
     }
 
@@ -290,32 +393,71 @@ impl KeyCodec {
         self.read_name(flags, bytes)
     }
 
-    #[inline]
+    #[inline(always)]
     fn read_name(&mut self, flags: u64, bytes: &mut &[u8]) -> Option<()> {
         if flags & (FRAME | FORM) != 0 {
-            self.read_shape(flags, bytes)?;
+            *bytes = self.read_shape(flags, bytes)?;
         }
         let shared = if flags & SHARED != 0 { varint::take(bytes)? as usize } else { 0 };
-        if shared > self.packed.len() {
-            return None;
+        let (length, chunk) = (self.shape.name_bytes(), bytes.first_chunk::<SHORT>());
+        let rest =
+            bytes.split_off(..length.checked_sub(shared).filter(|_| shared <= self.length)?)?;
+        match chunk.filter(|_| length.max(self.length) <= SHORT) {
+            Some(chunk) => self.short[shared..][..SHORT].copy_from_slice(chunk),
+            None => self.splice(shared, rest),
         }
-        let length = self.shape.name_bytes();
-        self.packed.truncate(shared);
-        varint::put_bytes(&mut self.packed, bytes.split_off(..length.checked_sub(shared)?)?);
+        self.length = length;
         Some(())
     }
 
-    fn read_shape(&mut self, flags: u64, bytes: &mut &[u8]) -> Option<()> {
+    /// Keeps so much of the last name, and adds `rest`.
+    #[inline(never)]
+    fn splice(&mut self, shared: usize, rest: &[u8]) {
+        let length = shared + rest.len();
+        match (self.length <= SHORT, length <= SHORT) {
+            (true, false) => self.short[..shared].clone_into(&mut self.long),
+            (false, true) => self.short[..shared].copy_from_slice(&self.long[..shared]),
+            _ => {}
+        }
+        if length <= SHORT {
+            self.short[shared..length].copy_from_slice(rest);
+        } else {
+            self.long.truncate(shared);
+            self.long.extend_from_slice(rest);
+        }
+    }
+
+    /// Returns the bytes that follow.
+    fn read_shape<'a>(&mut self, flags: u64, mut bytes: &'a [u8]) -> Option<&'a [u8]> {
         let (mut frame, mut form) = (self.shape.frame(), self.shape.form());
         if flags & FRAME != 0 {
             frame = bytes.split_off(..3)?.try_into().ok()?;
         }
         if flags & FORM != 0 {
-            form = varint::take(bytes)?;
+            form = varint::take(&mut bytes)?;
         }
         self.shape = Shape::new(frame, form);
         let is_packing = form % 4 <= HEX || form == 36 * 4 + UUID;
-        (self.shape.form() == form && is_packing && usize::from(frame[2]) <= STEM).then_some(())
+        // Only a whole stem is followed by a name.
+        let is_stem = usize::from(frame[2]) == STEM || usize::from(frame[2]) < STEM && form == RAW;
+        (self.shape.form() == form && is_packing && is_stem).then_some(bytes)
+    }
+}
+
+/// A short name, or else where a long one begins in another string.
+#[derive(Clone, Copy, Debug)]
+pub struct KeptName([u8; SHORT]);
+
+impl PackedKey<KeptName> {
+    /// The key that [was kept](IdCodec::keep_last) with this string of `long` names.
+    #[inline(always)]
+    pub fn recall<'a>(&'a self, long: &'a [u8]) -> PackedKey<&'a [u8]> {
+        let (KeptName(kept), length) = (&self.name, self.shape.name_bytes());
+        let name = match kept.get(..length) {
+            Some(name) => name,
+            None => &long[u128::from_le_bytes(*kept) as usize..][..length],
+        };
+        PackedKey { owner: self.owner, shape: self.shape, name }
     }
 }
 
@@ -337,25 +479,36 @@ impl IdCodec {
     }
 
     /// Moves past the next key and returns its owner, unless it is malformed.
-    #[inline]
+    #[inline(always)]
     pub fn read(&mut self, bytes: &mut &[u8]) -> Option<u64> {
-        let (owner, flags) = (varint::take(bytes)?, *bytes.split_off_first()?);
+        let (owner, flags) = (varint::take_varied(bytes)?, *bytes.split_off_first()?);
         self.keys.read(flags.into(), bytes).map(|()| owner)
     }
 
     /// The key that was read last, given its owner.
-    #[inline]
+    #[inline(always)]
     pub fn last(&self, owner: u64) -> PackedKey<&[u8]> {
         self.keys.key(owner)
     }
 
+    /// The same, with its name in a value that is quick to copy. A name that is too long for that goes to the end of `long`.
+    #[inline(always)]
+    pub fn keep_last(&self, owner: u64, long: &mut Vec<u8>) -> PackedKey<KeptName> {
+        let mut kept = *self.keys.short.first_chunk().expect("it has room for two");
+        if self.keys.length > SHORT {
+            kept = (long.len() as u128).to_le_bytes();
+            long.extend_from_slice(&self.keys.long);
+        }
+        PackedKey { owner, shape: self.keys.shape, name: KeptName(kept) }
+    }
+
     /// The same, spelled out.
-    pub fn spell_last(&mut self, owner: u64) -> Key {
-        self.keys.key(owner).unpack(&mut self.scratch);
-        Key::new(&self.scratch)
+    pub fn spell_last(&self, owner: u64) -> Key {
+        self.keys.key(owner).spell(Key::new)
     }
 
     /// Begins another series.
+    #[inline]
     pub fn reset(&mut self) {
         self.keys.reset();
     }
@@ -419,14 +572,16 @@ const EVEN_BYTES: u64 = 0x00ff_00ff_00ff_00ff;
 const EVEN_PAIRS: u64 = 0x0000_ffff_0000_ffff;
 
 /// Four bytes in hexadecimal.
-#[inline]
+#[inline(always)]
 fn digits(bytes: [u8; 4]) -> [u8; 8] {
     let bytes = u64::from(u32::from_le_bytes(bytes));
     let pairs = (bytes | bytes << 16) & EVEN_PAIRS;
     let spread = (pairs | pairs << 8) & EVEN_BYTES;
     let values = (spread >> 4 | spread << 8) & (ONES * 15);
     let is_letter = (values + ONES * 6) >> 4 & ONES;
-    (values + ONES * u64::from(b'0') + is_letter * u64::from(b'a' - 10 - b'0')).to_le_bytes()
+    (values | (ONES * u64::from(b'0')))
+        .wrapping_add(is_letter * u64::from(b'a' - 10 - b'0'))
+        .to_le_bytes()
 }
 
 /// The inverse of [`digits`]. Other text gives some bytes too.

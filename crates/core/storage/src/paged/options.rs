@@ -2,6 +2,8 @@
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::key_codec::PackedKey;
+
 /// A [`PagedEngine`](super::PagedEngine)'s settings. All but the seed may differ from one start to
 /// the next.
 #[derive(Clone, Copy, Debug)]
@@ -124,8 +126,16 @@ impl Options {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn hash(&self, key: &[u8]) -> u64 {
         xxh3_64_with_seed(key, self.hash_seed)
+    }
+
+    #[inline(always)]
+    pub(super) fn hash_packed(&self, key: PackedKey<&[u8]>) -> u64 {
+        match key.as_stem() {
+            Some(stem) => self.hash(&stem),
+            None => key.spell(|key| self.hash(key)),
+        }
     }
 }

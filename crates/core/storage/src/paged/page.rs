@@ -14,20 +14,21 @@
 //! reservations are stored when they change, or if they are large. A memo usually names its record's
 //! owner, and is stored without that number. A page can only be read from its start.
 
+mod encoder;
 mod packed;
 mod reader;
 
-use std::ops::Range;
-
 use bytes::Bytes;
-use tally_types::{Attempt, Head, Key, Outcome, Record, Row, Timestamp, Value, Version, wire};
+use tally_types::{Attempt, Head, Key, Outcome, Record, Row, Timestamp, Value, Version};
 
+use self::encoder::Encoder;
 pub use self::{
     packed::{Body, Packed, Packer},
     reader::PageReader,
 };
 use super::{
     key_codec::{KeyCodec, PackedKey, Shape},
+    sink::Output,
     varint,
 };
 use crate::Change;
@@ -164,9 +165,9 @@ struct Context {
     row: Row,
     delta: i64,
     /// The present owner's records: each one's timestamp, its key's shape, and where its packed name
-    /// lies in `record_names`.
-    records: Vec<(Timestamp, Shape, Range<usize>)>,
-    record_names: Vec<u8>,
+    /// begins in `record_names`.
+    records: Vec<(Timestamp, Shape, usize)>,
+    record_names: Output,
 }
 
 impl Default for Context {
@@ -187,29 +188,30 @@ impl Context {
         self.set_owner(0);
     }
 
-    #[inline]
+    #[inline(always)]
     fn set_owner(&mut self, owner: u64) {
         self.owner = owner;
         self.records.clear();
-        self.record_names.clear();
+        self.record_names.clear(usize::MAX);
     }
 
     /// Notes the record whose key `ids` has just been through.
-    #[inline]
+    #[inline(always)]
     fn note_record(&mut self) {
         if self.records.len() == MAX_RECORDS {
             self.set_owner(self.owner);
         }
         let (start, key) = (self.record_names.len(), self.ids.key(self.owner));
-        varint::put_bytes(&mut self.record_names, key.name);
-        self.records.push((self.time, key.shape, start..self.record_names.len()));
+        self.record_names.add(key.name);
+        self.records.push((self.time, key.shape, start));
     }
 
     /// The key of one of `records`.
-    #[inline]
+    #[inline(always)]
     fn record_key(&self, index: usize) -> PackedKey<&[u8]> {
-        let (_, shape, name) = self.records[index].clone();
-        PackedKey { owner: self.owner, shape, name: &self.record_names[name] }
+        let (_, shape, start) = self.records[index];
+        let name = &self.record_names.as_slice()[start..][..shape.name_bytes()];
+        PackedKey { owner: self.owner, shape, name }
     }
 
     /// The total that the next version has, if it is the one before in the same row.
@@ -222,33 +224,28 @@ impl Context {
 /// Encodes entries. They take the least room if they come in order of position.
 #[derive(Debug, Default)]
 pub struct PageWriter {
+    out: Output,
     encoder: Encoder,
     packer: Packer,
 }
 
-#[derive(Debug, Default)]
-struct Encoder {
-    out: Vec<u8>,
-    context: Context,
-}
-
 impl PageWriter {
     /// The size of the page so far.
+    #[inline]
     pub fn bytes(&self) -> usize {
-        self.encoded().len()
+        self.out.len()
     }
 
     /// The page so far.
     pub fn encoded(&self) -> &[u8] {
-        &self.encoder.out
+        self.out.as_slice()
     }
 
     /// Begins another page.
     pub fn clear(&mut self) {
         const KEPT_CAPACITY: usize = 64 << 10;
-        self.encoder.out.clear();
-        self.encoder.out.shrink_to(KEPT_CAPACITY);
-        self.encoder.context.reset();
+        self.out.clear(KEPT_CAPACITY);
+        self.encoder.reset();
     }
 
     /// Takes the page, and begins another.
@@ -259,136 +256,12 @@ impl PageWriter {
     }
 
     pub fn add(&mut self, key: &[u8], entry: Entry) {
-        self.encoder.add(&self.packer.pack(key, entry));
+        self.encoder.add(&self.packer.pack(key, entry), &mut self.out);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn add_packed(&mut self, entry: &Packed) {
-        self.encoder.add(entry);
-    }
-}
-
-impl Encoder {
-    fn add(&mut self, entry: &Packed) {
-        let (start, owner, mut flags) = (self.out.len(), entry.key.owner, 0);
-        self.out.push(0);
-        if owner != self.context.owner {
-            flags = NEW_OWNER;
-            varint::put_signed(&mut self.out, owner.wrapping_sub(self.context.owner) as i64);
-            self.context.set_owner(owner);
-        }
-        flags |= match entry.body {
-            Body::Record { attempt, outcome, memo, owner_place } => {
-                let key_flags = self.context.ids.write(entry.key, &mut self.out) << ID_FLAGS;
-                key_flags | self.record(entry.time, attempt, outcome) | self.memo(memo, owner_place)
-            }
-            Body::Version { row, total, delta, cause, tied } => {
-                let flags = self.row_key(entry.key) | self.time_and_cause(entry.time, cause);
-                flags | self.row(row, total) | self.deltas(delta, tied)
-            }
-            Body::Forgotten { bytes } => {
-                let key_flags = self.row_key(entry.key);
-                self.time(entry.time);
-                varint::put(&mut self.out, bytes);
-                key_flags | FORGOTTEN
-            }
-        };
-        if flags < 0x80 {
-            self.out[start] = flags as u8;
-        } else {
-            // The rest of the flags go at the end first, and then move into place.
-            let end = self.out.len();
-            self.out[start] = flags as u8 | 0x80;
-            varint::put(&mut self.out, flags >> 7);
-            let added = self.out.len() - end;
-            self.out[start + 1..].rotate_right(added);
-        }
-    }
-
-    fn row_key(&mut self, key: PackedKey<&[u8]>) -> u64 {
-        self.context.rows.write(key, &mut self.out) << ROW_FLAGS
-    }
-
-    fn time(&mut self, time: Timestamp) {
-        varint::put_signed(&mut self.out, time.0.wrapping_sub(self.context.time.0) as i64);
-        self.context.time = time;
-    }
-
-    fn record(&mut self, time: Timestamp, attempt: Attempt, outcome: &Outcome) -> u64 {
-        self.time(time);
-        let (Self { out, context, .. }, Attempt { began, incarnation }) = (&mut *self, attempt);
-        let mut flags = RECORD;
-        if began != time {
-            flags |= BEGAN_EARLIER;
-            varint::put(out, time.0.wrapping_sub(began.0));
-        }
-        if incarnation != context.incarnation {
-            (context.incarnation, flags) = (incarnation, flags | NEW_INCARNATION);
-            out.extend_from_slice(&incarnation.to_le_bytes());
-        }
-        if *outcome != Outcome::Committed {
-            flags |= REFUSED;
-            wire::append(outcome, out);
-        }
-        context.note_record();
-        flags
-    }
-
-    fn memo(&mut self, memo: &[u8], owner_place: Option<u8>) -> u64 {
-        let (number, flags) = match owner_place.map(usize::from) {
-            Some(place) => ((memo.len() - place) * OWNER_PLACES + place, OWNER_IN_MEMO),
-            None => (memo.len(), 0),
-        };
-        varint::put(&mut self.out, number as u64);
-        varint::put_bytes(&mut self.out, memo);
-        flags
-    }
-
-    fn row(&mut self, row: Option<&Row>, total: i64) -> u64 {
-        let (Self { out, context }, mut flags) = (self, 0);
-        let Some(row) = row else { return DELETED };
-        if total != context.expected_total() {
-            flags |= NEW_TOTAL;
-            varint::put_signed(out, total);
-        }
-        if row.bytes() > MAX_SHARED_ROW_BYTES || !is_alike(row, &context.row) {
-            (context.row, flags) = (Row { total: 0, ..row.clone() }, flags | NEW_ROW);
-            wire::append(&context.row, out);
-        }
-        context.row.total = total;
-        flags
-    }
-
-    fn deltas(&mut self, delta: i64, tied: &[(i64, Option<Key>)]) -> u64 {
-        self.context.delta = delta;
-        varint::put_signed(&mut self.out, delta);
-        if tied.is_empty() {
-            return 0;
-        }
-        wire::append(tied, &mut self.out);
-        TIED
-    }
-
-    fn time_and_cause(&mut self, written: Timestamp, cause: Option<PackedKey<&[u8]>>) -> u64 {
-        let Some(cause) = cause else {
-            self.time(written);
-            return NO_CAUSE;
-        };
-        if cause.owner == self.context.owner
-            && let Some(index) = self.context.records.iter().position(|it| it.0 == written)
-            && self.context.record_key(index).is(cause)
-        {
-            self.context.time = written;
-            varint::put(&mut self.out, index as u64);
-            return RECORDED;
-        }
-        self.time(written);
-        let mut flags = 0;
-        if cause.owner != self.context.owner {
-            flags = FOREIGN_CAUSE;
-            varint::put(&mut self.out, cause.owner ^ self.context.owner);
-        }
-        flags | self.context.ids.write(cause, &mut self.out) << ID_FLAGS
+        self.encoder.add(entry, &mut self.out);
     }
 }
 
@@ -396,6 +269,7 @@ impl Encoder {
 mod tests {
     use proptest::{collection::vec, option, prelude::*, sample::select};
     use tally_types::Refusal;
+    use tally_types::wire;
 
     use super::*;
     use crate::Result;

@@ -92,7 +92,7 @@ impl Cleared {
         let (mut batches, mut runs): (Vec<_>, Vec<_>) = old_enough.partition(|it| it.is_batch());
         if !batches.is_empty() {
             batches.reverse();
-            runs.push(compaction::pack([(&self.span, batches)], tables, |_| ())?.0);
+            runs.push(compaction::pack([(&self.span, batches)], tables, |_, _| ())?.0);
         }
         reached("cleared history retained");
         Ok(Retained::new(self.span.clone(), runs, awaited, tables))

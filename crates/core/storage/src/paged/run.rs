@@ -6,9 +6,10 @@
 //! page       about 4 KiB    entries
 //! ```
 
+mod writer;
+
 use std::{
     borrow::Cow,
-    mem,
     ops::{Range, RangeInclusive},
     sync::{
         Arc, OnceLock,
@@ -16,25 +17,20 @@ use std::{
     },
 };
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tally_types::{
-    Key, Position, Span, Timestamp, count_through, rank,
-    testhooks::{Bug, planted, reached},
-    wire,
-};
+use tally_types::{Position, Span, Timestamp, count_through, rank, testhooks::reached, wire};
 
+pub use self::writer::RunWriter;
 use super::{
     Options,
     archived::ArchivedBlocks,
     batch::Batch,
     extent::Extent,
     filter::Filter,
-    heads::{Heads, HeadsWriter},
+    heads::Heads,
     key_codec::name,
-    page::{Body, Entry, Packed, Packer, PageWriter},
     resident::{Slot, Usage},
-    table::{Access, Table, TableWriter},
+    table::{Access, Table},
 };
 use crate::Result;
 
@@ -514,174 +510,6 @@ impl Run {
             extent: self.extent.clone(),
             ..Self::new(self.summary, sections, Arc::clone(&self.table), self.root_block)
         }
-    }
-}
-
-/// A run in the making. Several can write to one table at once.
-pub struct RunWriter {
-    options: Options,
-    summary: Summary,
-    sections: Vec<Section>,
-    /// The pages of the section in the making. The last is still in `page`, if that is not empty.
-    pages: Vec<Page>,
-    page: PageWriter,
-    packer: Packer,
-    /// The hashes of that section's keys, and its highest id.
-    hashes: Vec<u64>,
-    highest_id: u128,
-    /// If it makes heads: those of the section in the making, and of the sections before.
-    heads: Option<(Box<HeadsWriter>, Vec<Heads>)>,
-}
-
-impl RunWriter {
-    pub fn new(kind: Kind, mut options: Options) -> Self {
-        // A checkpoint's entries are small, and a load of a row may wait while a section's heads are made.
-        if kind == Kind::Checkpoint {
-            options.section_pages = options.section_pages.div_ceil(4);
-        }
-        let summary = Summary { kind, ..Summary::default() };
-        let (sections, pages, page, packer, hashes) = Default::default();
-        Self { options, summary, sections, pages, page, packer, hashes, highest_id: 0, heads: None }
-    }
-
-    /// Has it make the sections' heads too.
-    pub fn make_heads(&mut self) {
-        self.heads = Some(Default::default());
-    }
-
-    /// Adds an entry, which must lie after all those before.
-    pub fn add(&mut self, key: &[u8], entry: Entry, table: &mut TableWriter) -> Result<()> {
-        let mut packer = mem::take(&mut self.packer);
-        let added = self.add_packed(key, &packer.pack(key, entry), table);
-        self.packer = packer;
-        added
-    }
-
-    /// As [`Self::add`], for an entry from another page.
-    #[inline(always)]
-    pub fn add_packed(
-        &mut self,
-        key: &[u8],
-        entry: &Packed,
-        table: &mut TableWriter,
-    ) -> Result<()> {
-        if self.page.bytes() == 0 {
-            self.begin_page(key, entry.at());
-        }
-        let (page, summary) = (self.pages.last_mut().expect("one is open"), &mut self.summary);
-        page.oldest_version = page.oldest_version.min(entry.at());
-        summary.note_time(entry.time);
-        match entry.body {
-            Body::Record { .. } => self.highest_id = self.highest_id.max(rank(name(key))),
-            Body::Forgotten { bytes } => summary.forgotten_bytes += bytes,
-            Body::Version { .. } => {}
-        }
-        let is_dropped = matches!(entry.body, Body::Record { .. }) && planted(Bug::FilterMissesIds);
-        if summary.kind == Kind::History && !is_dropped {
-            let hash = self.options.hash(key);
-            if self.hashes.last() != Some(&hash) {
-                self.hashes.push(hash);
-            }
-        }
-        self.page.add_packed(entry);
-        if let Some((heads, _)) = &mut self.heads {
-            heads.add(key, entry);
-        }
-        if self.page.bytes() >= self.options.page_bytes {
-            self.end_page(table)?;
-            if self.pages.len() >= self.options.section_pages {
-                self.end_section(table)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn begin_page(&mut self, key: &[u8], at: Timestamp) {
-        let first = Position { key: Key::new(key), at };
-        assert!(self.pages.last().is_none_or(|last| last.first < first), "a run is sorted");
-        self.pages.push(Page { first, block: 0, bytes: 0, oldest_version: Timestamp::MAX });
-    }
-
-    fn end_page(&mut self, table: &mut TableWriter) -> Result<()> {
-        let page = self.pages.last_mut().expect("one is open");
-        page.bytes = self.page.bytes() as u32;
-        page.block = table.add(self.page.finish())?;
-        table.page_bytes += u64::from(page.bytes);
-        Ok(())
-    }
-
-    fn end_section(&mut self, table: &mut TableWriter) -> Result<()> {
-        let filter = match self.summary.kind {
-            Kind::History => Filter::encode(&self.hashes, self.options.filter_piece_bytes),
-            _ => Vec::new(),
-        };
-        let (first, highest_id) = (self.pages[0].first.clone(), mem::take(&mut self.highest_id));
-        self.add_section(first, highest_id, filter, table)?;
-        if let Some((writer, made)) = &mut self.heads {
-            made.push(writer.finish());
-        }
-        self.pages.clear();
-        self.hashes.clear();
-        Ok(())
-    }
-
-    /// Adds a section with the pieces of this filter, and with the pages since the last section, if there are any.
-    pub fn add_section(
-        &mut self,
-        first: Position,
-        highest_id: u128,
-        filter: Vec<Bytes>,
-        table: &mut TableWriter,
-    ) -> Result<()> {
-        let mut filter_block = None;
-        for piece in filter {
-            filter_block.get_or_insert(table.add(piece)?);
-        }
-        self.summary.highest_id = self.summary.highest_id.max(highest_id);
-        let bytes = self.pages.iter().map(|page| u64::from(page.bytes)).sum();
-        let blocks = (table.add(wire::encode(&self.pages).into())?, filter_block);
-        self.sections.push(Section::new(first, bytes, highest_id, blocks));
-        Ok(())
-    }
-
-    /// Adds all the entries of `next`, which has been writing to the same table.
-    pub fn join(&mut self, mut next: Self, table: &mut TableWriter) -> Result<()> {
-        self.end_open_section(table)?;
-        next.end_open_section(table)?;
-        let meeting = self.sections.last().zip(next.sections.first());
-        assert!(meeting.is_none_or(|(last, first)| last.first < first.first), "a run is sorted");
-        self.sections.extend(next.sections);
-        let (own, other) = (self.summary, next.summary);
-        self.summary = Summary {
-            kind: own.kind,
-            oldest: own.oldest.min(other.oldest),
-            newest: own.newest.max(other.newest),
-            highest_id: own.highest_id.max(other.highest_id),
-            forgotten_bytes: own.forgotten_bytes + other.forgotten_bytes,
-        };
-        Ok(())
-    }
-
-    /// Writes the rest, and returns the block for [`Run::open`].
-    pub fn finish(self, table: &mut TableWriter) -> Result<u32> {
-        self.finish_with_heads(table).map(|(root, _)| root)
-    }
-
-    /// The same, with any heads that it has [made](Self::make_heads).
-    pub fn finish_with_heads(mut self, table: &mut TableWriter) -> Result<(u32, Vec<Heads>)> {
-        self.end_open_section(table)?;
-        let root = table.add(wire::encode(&(self.summary, self.sections)).into())?;
-        Ok((root, self.heads.map(|(_, made)| made).unwrap_or_default()))
-    }
-
-    fn end_open_section(&mut self, table: &mut TableWriter) -> Result<()> {
-        if self.page.bytes() > 0 {
-            self.end_page(table)?;
-        }
-        if !self.pages.is_empty() {
-            self.end_section(table)?;
-        }
-        Ok(())
     }
 }
 

@@ -16,8 +16,8 @@ use super::{
 const KEPT_BYTES_PER_LOCK: usize = 240;
 /// Only a lock in so many of the last segments, and in so many of their bytes, implies a change. That bounds what
 /// replicas read again for one redo. An older lock's version or record is spelled out.
-const MAX_REACH: usize = 64;
-const MAX_REACH_BYTES: usize = 4 << 20;
+pub(super) const MAX_REACH: usize = 64;
+pub(super) const MAX_REACH_BYTES: usize = 4 << 20;
 /// An implied change takes about this many more bytes in the engine than its lock does in the log.
 const IMPLIED_EXTRA_BYTES: usize = 5;
 
@@ -292,7 +292,6 @@ impl LockLog {
 
 #[cfg(test)]
 mod tests {
-    use bytes::Bytes;
     use proptest::prelude::*;
     use tally_types::{Action, Timestamp, wire};
 
@@ -329,7 +328,7 @@ mod tests {
 
         fn replicate(&mut self) {
             let closed = self.log.close(|log| self.table.checkpoint(log), 0, 0);
-            self.follower.extend(closed.kept_segments, closed.body.into());
+            self.follower.extend(closed.kept_segments, &closed.body);
             assert_same(&self.follower.decode(), &self.table);
             assert_eq!(LockLog::new(&self.follower.decode()).current_bytes, self.log.current_bytes);
         }
@@ -431,7 +430,7 @@ mod tests {
         let segment =
             [0, 16, b'a', 14, 9, 0, 0, 0, 16, b'b', 1, 10, 6, 1, b'm', 1, 1, 20, 16, b'c', 2, 0, 3];
         let mut pair = Pair::default();
-        pair.follower.extend(0, Bytes::copy_from_slice(&segment));
+        pair.follower.extend(0, &segment);
         pair.take_over();
         credit(&mut pair, 8);
         pair.replicate();

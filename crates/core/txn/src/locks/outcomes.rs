@@ -31,7 +31,7 @@ const FLAG_BITS: u32 = 3;
 /// A larger row is not shared between versions, since a few bytes must not decode into a great many.
 const MAX_ROW_BYTES: usize = 128;
 
-/// What the outcomes so far have said. The encoder and the decoder keep it alike.
+/// What the outcomes so far have said.
 #[derive(Debug)]
 struct Context {
     time: Timestamp,
@@ -108,46 +108,72 @@ impl Encoder {
 /// Reads outcomes. Each method gives `None` if they are malformed.
 pub(super) struct Decoder<'a> {
     rest: &'a [u8],
-    context: Context,
+    /// As in the encoder's [`Context`].
+    time: Timestamp,
+    total: i64,
     flags: u64,
 }
 
 impl<'a> Decoder<'a> {
-    pub fn new(outcomes: &'a [u8]) -> Self {
-        Self { rest: outcomes, context: Context::default(), flags: 0 }
+    /// Other bytes may follow the outcomes.
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self { rest: bytes, time: Timestamp::ZERO, total: 0, flags: 0 }
     }
 
-    pub fn is_finished(&self) -> bool {
-        self.rest.is_empty()
+    /// How many of the bytes are yet to be read.
+    pub fn left(&self) -> usize {
+        self.rest.len()
     }
 
     /// Goes on to the next removal, and tells whether it implies a change.
-    #[inline]
+    #[inline(always)]
     pub fn advance(&mut self) -> Option<bool> {
-        self.flags = varint::take(&mut self.rest)?;
+        self.flags = varint::take_varied(&mut self.rest)?;
         Some(self.flags != u64::from(NOTHING))
     }
 
     /// The commit timestamp, given the lock's.
-    #[inline]
+    #[inline(always)]
     pub fn time(&mut self, locked: Timestamp) -> Option<Timestamp> {
-        self.context.time = match self.flags & TIME {
-            ON_TIME => locked,
-            AS_LAST => self.context.time,
-            LATER => Timestamp(locked.0.wrapping_add(varint::take(&mut self.rest)?)),
-            _ => return None,
+        self.time = match self.flags & TIME {
+            LATER => Timestamp(locked.0.wrapping_add(varint::take_varied(&mut self.rest)?)),
+            0 => return None,
+            when => std::hint::select_unpredictable(when == AS_LAST, self.time, locked),
         };
-        Some(self.context.time)
+        Some(self.time)
     }
 
-    /// The row that an intent for `delta` left. Call it after [`Self::time`].
-    #[inline]
-    pub fn row(&mut self, delta: i64) -> Option<&Row> {
-        let expected = self.context.row.total.wrapping_add(delta);
-        if self.flags & NEW_ROW != 0 {
-            self.context.row = wire::take(&mut self.rest).ok()?;
+    /// The total that an intent for `delta` left.
+    #[inline(always)]
+    pub fn total(&mut self, delta: i64) -> i64 {
+        let surprise = unzigzag(self.flags >> FLAG_BITS);
+        self.total = self.total.wrapping_add(delta).wrapping_add_unsigned(surprise);
+        self.total
+    }
+
+    #[inline(always)]
+    pub fn has_new_row(&self) -> bool {
+        self.flags & NEW_ROW != 0
+    }
+
+    /// What `name` makes of the version's new row, or else of the row with which every redo begins. `last` keeps that
+    /// for the last row that was decoded. Call it after [`Self::time`].
+    #[inline(always)]
+    pub fn row<T: Copy>(
+        &mut self,
+        last: &mut Option<(&'a [u8], T)>,
+        name: impl FnOnce(&Row) -> T,
+    ) -> Option<T> {
+        if !self.has_new_row() {
+            return Some(name(&Context::default().row));
         }
-        self.context.row.total = expected.wrapping_add_unsigned(unzigzag(self.flags >> FLAG_BITS));
-        Some(&self.context.row)
+        if last.is_none_or(|(encoded, _)| !self.rest.starts_with(encoded)) {
+            let mut after = self.rest;
+            let row = wire::take(&mut after).ok()?;
+            *last = Some((&self.rest[..self.rest.len() - after.len()], name(&row)));
+        }
+        let (encoded, named) = (*last)?;
+        self.rest = &self.rest[encoded.len()..];
+        Some(named)
     }
 }

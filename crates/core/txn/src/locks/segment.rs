@@ -104,15 +104,17 @@ impl Context {
     }
 
     /// Takes the id's owner, and a way to get its rank.
-    #[inline]
+    #[inline(always)]
     fn note_transaction(
         &mut self,
         (owner, rank): (u64, impl FnOnce() -> u128),
         attempt: Attempt,
         source: Option<usize>,
     ) {
-        self.sources_named += usize::from(source.is_none());
-        let source = source.unwrap_or(self.sources_named % self.sources.len());
+        let source = source.unwrap_or_else(|| {
+            self.sources_named += 1;
+            self.sources_named % self.sources.len()
+        });
         self.sources[source] = Some(attempt);
         if self.row_length == 0 {
             // The first row is likely to begin as its id does.

@@ -5,7 +5,7 @@
 
 use tally_types::{Attempt, Key, Outcome, Row, Timestamp};
 
-use super::{Entry, MAX_SHARED_ROW_BYTES, OWNER_PLACES, PackedKey, VersionRef, varint};
+use super::{Entry, OWNER_PLACES, PackedKey, VersionRef, varint};
 
 /// A change with its key, in the terms in which pages hold them.
 #[derive(Clone, Copy, Debug)]
@@ -47,22 +47,6 @@ impl Packed<'_> {
     #[inline]
     pub fn at(&self) -> Timestamp {
         if matches!(self.body, Body::Record { .. }) { Timestamp::MAX } else { self.time }
-    }
-
-    /// About what it takes on a page.
-    #[inline]
-    pub fn estimated_bytes(&self) -> u64 {
-        /// Its flags and its numbers.
-        const FIXED_BYTES: usize = 10;
-        let rest = match self.body {
-            Body::Record { memo, .. } => memo.len(),
-            Body::Version { row, cause, .. } => {
-                let row = row.map(Row::bytes).filter(|bytes| *bytes > MAX_SHARED_ROW_BYTES);
-                row.unwrap_or(0) + cause.map_or(0, |cause| cause.name.len())
-            }
-            Body::Forgotten { .. } => 0,
-        };
-        (FIXED_BYTES + self.key.name.len() + rest) as u64
     }
 
     /// What a checkpoint keeps of a version.

@@ -74,8 +74,14 @@ impl PageReader {
     /// The rank of the stem of the present entry's key, which need not have been unpacked.
     #[inline]
     pub fn stem_rank(&self) -> u128 {
-        let key = packed_key(&self.current.context, self.current.flags);
+        let key = self.packed_key();
         key.shape.stem_rank(key.owner)
+    }
+
+    /// The present entry's key, as the page has it.
+    #[inline]
+    pub fn packed_key(&self) -> PackedKey<&[u8]> {
+        packed_key(&self.current.context, self.current.flags)
     }
 
     #[inline]

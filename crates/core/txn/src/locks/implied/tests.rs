@@ -1,8 +1,8 @@
-use std::mem;
-
 use proptest::{collection::vec, prelude::*, sample::select};
 use tally_storage::Change;
-use tally_types::{Action, Head, Key, Record, Refusal, Row, Timestamp, Value, Version, wire};
+use tally_types::{
+    Action, Head, Key, Outcome, Record, Refusal, Row, Timestamp, Value, Version, wire,
+};
 
 use super::*;
 use crate::{
@@ -71,15 +71,7 @@ impl Pair {
     }
 
     fn write_batch(&mut self) {
-        let implied = mem::take(&mut self.implied);
-        let mut keys = Vec::new();
-        implied.for_each(&mut |key, _| keys.push(Key::new(key))).unwrap();
-        for (change, key) in Change::all_from(&implied).unwrap().into_iter().zip(keys) {
-            assert!(
-                matches!(&change, Change::Version(it, _) | Change::Record(it, _) if *it == key)
-            );
-            self.stored.push(change);
-        }
+        self.stored.extend(Change::all_from(&self.implied.take()).unwrap());
     }
 
     fn take_over(&mut self) {
@@ -104,7 +96,7 @@ fn ledger_key(owner: u64, rest: &[u8]) -> Key {
 
 fn keys() -> impl Strategy<Value = Key> {
     let owner = prop_oneof![0..3u64, 126..130u64, any::<u64>()];
-    let rest = prop_oneof![4 => "\x01", 3 => "\x00[0-9a-f]{16}", 1 => "[\x00-\x01a]{0,30}"];
+    let rest = prop_oneof![4 => "\x01", 3 => "\x00[0-9a-f]{16}", 1 => "[\x00-\x01a]{0,30}", 1 => "\x00aaa[0a]{20,70}"];
     let like_the_ledgers = (owner, rest).prop_map(|(it, rest)| ledger_key(it, rest.as_bytes()));
     prop_oneof![8 => like_the_ledgers, 1 => vec(0..2u8, 0..20).prop_map(|key| Key::new(&key))]
 }
@@ -161,11 +153,11 @@ proptest! {
     ) {
         let (mut locks, mut implied) = (Locks::default(), ImpliedChanges::default());
         for [segment, outcomes] in redos {
-            let segment = Bytes::from([&[1], &segment[..]].concat());
-            implied.add((&locks, 2), segment.clone(), outcomes.into(), 0);
-            locks.extend(9, segment);
+            let (segment, layout) = ([&[1], &segment[..]].concat(), OutcomeLayout::default());
+            implied.add(&locks, [&segment, &[], &outcomes], OutcomeLayout { reach: 2, ..layout });
+            locks.extend(9, &segment);
         }
-        let _ = implied.for_each(&mut |_, _| {});
+        drop(Change::all_from(&implied));
     }
 }
 
@@ -205,7 +197,7 @@ fn a_lock_that_has_lasted_is_spelled_out_so_that_no_redo_needs_many_segments() {
     }
     pair.replicate();
     assert_eq!(pair.stored.len(), 1);
-    assert_eq!(Vec::from_iter(pair.implied.chains.iter().map(Chain::len)), [2]);
+    assert_eq!(pair.implied.wanted_parts().count(), 2);
     pair.assert_all_is_stored();
 }
 
@@ -219,6 +211,6 @@ fn a_batch_reads_each_segment_once() {
         }
         pair.replicate();
     }
-    assert_eq!(Vec::from_iter(pair.implied.chains.iter().map(Chain::len)), [50]);
+    assert_eq!(pair.implied.wanted_parts().count(), 50);
     pair.assert_all_is_stored();
 }

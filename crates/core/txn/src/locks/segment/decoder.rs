@@ -1,9 +1,12 @@
 //! Reading a segment. Ids and memos stay packed, since implied changes want them so. Only a new tenure, a split
 //! and a merge spell locks out.
 
-use tally_storage::{IdCodec, PackedKey, varint};
+use tally_storage::{
+    IdCodec, KeptName, PackedKey,
+    varint::{signed, take, take_varied},
+};
 use tally_types::{
-    Action, Attempt, Key, Timestamp, Value,
+    Action, Attempt, Key, Timestamp, Value, rank,
     wire::{self, Malformed},
 };
 
@@ -13,16 +16,14 @@ use super::{
     SAME_TRANSACTION, SLOT, SOURCE_SHIFT, STAGING_RECORD, StagingRecord, UNCUT, format9, unzigzag,
 };
 
-/// Gives `take` each change of a segment, and how many bytes it takes.
-pub fn decode(segment: &[u8], mut take: impl FnMut(LockChange, usize)) -> Result<(), Malformed> {
+/// Gives `visit` each change of a segment, and how many bytes it takes.
+pub fn decode(segment: &[u8], mut visit: impl FnMut(LockChange, usize)) -> Result<(), Malformed> {
     let mut decoder = Decoder::default();
-    if decoder.open(segment).is_none() {
-        return format9::decode(segment, take);
-    }
+    let Some(mut rest) = decoder.open(segment) else { return format9::decode(segment, visit) };
     let mut left = segment.len();
     while left > 0 {
-        take(decoder.spelled_change().ok_or(Malformed::Id)?, left - decoder.rest.len());
-        left = decoder.rest.len();
+        visit(decoder.spelled_change(&mut rest).ok_or(Malformed::Id)?, left - rest.len());
+        left = rest.len();
     }
     Ok(())
 }
@@ -42,16 +43,24 @@ pub enum ParsedChange<'a> {
 
 #[derive(Clone, Copy)]
 pub struct Addition {
-    row: [u8; MAX_SHORT_ROW_BYTES],
+    /// The halves of the row's rank, which need less alignment than the whole.
+    row: [u64; 2],
     row_length: u8,
     pub prepared: Timestamp,
     pub delta: i64,
 }
 
 impl Addition {
-    #[inline]
-    pub fn row(&self) -> &[u8] {
-        &self.row[..self.row_length.into()]
+    /// The rank of the row's key, which has all of it.
+    #[inline(always)]
+    pub fn rank(&self) -> u128 {
+        u128::from(self.row[0]) << 64 | u128::from(self.row[1])
+    }
+
+    /// The length of that key.
+    #[inline(always)]
+    pub fn length(&self) -> usize {
+        self.row_length.into()
     }
 }
 
@@ -70,92 +79,102 @@ impl Memo<'_> {
     }
 }
 
-/// Each method gives `None` if the segment is malformed.
+/// Each method reads from the start of `rest`, and gives `None` if the segment is malformed. Those that are seldom
+/// called return what is left instead, so that `rest` can stay in registers.
 #[derive(Default)]
-pub struct Decoder<'a> {
-    rest: &'a [u8],
+pub struct Decoder {
     context: Context,
     ids: IdCodec,
-    /// The last row that was spelled, which is the last row of all if that is long.
-    spelled_row: Key,
+    /// The last row that was spelled, if that is long.
+    long_row: Key,
     /// The row, the prepare timestamp and the action of the last [`ParsedChange::Intent`].
     intent: Option<(Key, Timestamp, Action)>,
 }
 
-impl<'a> Decoder<'a> {
-    /// Goes to the start of a segment, unless that is of format 9.
-    pub fn open(&mut self, segment: &'a [u8]) -> Option<()> {
-        (self.rest, self.context) = (segment.strip_prefix(&[MARK])?, Context::default());
+impl Decoder {
+    /// Goes to the start of a segment and returns its changes, unless it is of format 9.
+    #[inline]
+    pub fn open<'a>(&mut self, segment: &'a [u8]) -> Option<&'a [u8]> {
+        self.context = Context::default();
         self.ids.reset();
-        Some(())
+        segment.strip_prefix(&[MARK])
     }
 
-    #[inline]
-    pub fn is_finished(&self) -> bool {
-        self.rest.is_empty()
-    }
-
-    /// The id of the last addition.
-    #[inline]
-    pub fn id(&self) -> PackedKey<&[u8]> {
-        self.ids.last(self.context.owner)
+    /// The id of the last addition, as [`IdCodec::keep_last`] gives it.
+    #[inline(always)]
+    pub fn id(&self, long_names: &mut Vec<u8>) -> PackedKey<KeptName> {
+        self.ids.keep_last(self.context.owner, long_names)
     }
 
     /// The attempt of the last addition.
-    #[inline]
+    #[inline(always)]
     pub fn attempt(&self) -> Attempt {
         self.context.attempt.expect("an addition has been read")
     }
 
     /// The next change. A staging record's rows go to `rows`, or are passed over.
     #[inline(always)]
-    pub fn change(&mut self, rows: Option<&mut Vec<Key>>) -> Option<ParsedChange<'a>> {
-        let (&flags, rest) = self.rest.split_first()?;
+    pub fn change<'a>(
+        &mut self,
+        rest: &mut &'a [u8],
+        rows: Option<&mut Vec<Key>>,
+    ) -> Option<ParsedChange<'a>> {
+        let (&flags, after) = rest.split_first()?;
         if flags & REMOVAL != 0 {
-            let age = self.context.removed_age.wrapping_add(unzigzag(self.number()? >> 1));
+            let age = self.context.removed_age.wrapping_add(unzigzag(take(rest)? >> 1));
             self.context.removed_age = age;
             return Some(ParsedChange::Removal { age });
         }
-        self.rest = rest;
+        *rest = after;
         self.context.removed_age = self.context.removed_age.wrapping_add(1);
-        let attempt = self.transaction(flags >> SOURCE_SHIFT & 0b111)?;
+        let attempt = self.transaction(rest, flags >> SOURCE_SHIFT & 0b111)?;
         if flags & STAGING_RECORD != 0 {
-            return self.staging_record(flags, rows).map(ParsedChange::StagingRecord);
+            return self.staging_record(rest, flags, rows).map(ParsedChange::StagingRecord);
         }
         let row = match flags & OWN_ROW {
-            0 => self.number().and_then(|number| self.row(number, &[]))?,
+            0 => take_varied(rest).and_then(|number| self.row(rest, number, &[]))?,
             _ => self.last_row_with(self.context.owner)?,
         };
         self.context.near = (row >> OWNER_SHIFT) as u64;
-        let delay = if flags & DELAYED != 0 { self.number()? } else { 0 };
+        let delay = if flags & DELAYED != 0 { take_varied(rest)? } else { 0 };
         let prepared = Timestamp(attempt.began.0.wrapping_add(delay));
         if flags & ADDS == 0 || self.context.row_length > MAX_SHORT_ROW_BYTES {
-            return self.other_intent(flags, row, prepared).map(|()| ParsedChange::Intent);
+            *rest = self.other_intent(rest, flags, row, prepared)?;
+            return Some(ParsedChange::Intent);
         }
-        let (row, row_length) = (row.to_be_bytes(), self.context.row_length as u8);
-        Some(ParsedChange::Addition(Addition { row, row_length, prepared, delta: self.delta()? }))
+        let (row, row_length) = ([(row >> 64) as u64, row as u64], self.context.row_length as u8);
+        let delta = signed(take_varied(rest)?);
+        Some(ParsedChange::Addition(Addition { row, row_length, prepared, delta }))
     }
 
     #[cold]
-    fn other_intent(&mut self, flags: u8, row: u128, prepared: Timestamp) -> Option<()> {
+    fn other_intent<'a>(
+        &mut self,
+        mut rest: &'a [u8],
+        flags: u8,
+        row: u128,
+        prepared: Timestamp,
+    ) -> Option<&'a [u8]> {
         let action = match flags & ADDS {
-            0 => wire::take(&mut self.rest).ok()?,
-            _ => Action::Add(self.delta()?),
+            0 => wire::take(&mut rest).ok()?,
+            _ => Action::Add(signed(take(&mut rest)?)),
         };
         self.intent = Some((self.spell_row(row), prepared, action));
-        Some(())
+        Some(rest)
     }
 
-    fn spelled_change(&mut self) -> Option<LockChange> {
+    fn spelled_change(&mut self, rest: &mut &[u8]) -> Option<LockChange> {
         let mut rows = Vec::new();
-        let (row, prepared, action) = match self.change(Some(&mut rows))? {
+        let (row, prepared, action) = match self.change(rest, Some(&mut rows))? {
             ParsedChange::Removal { age } => return Some(LockChange::Remove { age }),
             ParsedChange::StagingRecord(memo) => {
                 let (attempt, memo) = (self.attempt(), memo.spell(self.context.owner));
                 let id = self.ids.spell_last(self.context.owner);
                 return Some(LockChange::Stage(id, StagingRecord { attempt, memo, rows }));
             }
-            ParsedChange::Addition(it) => (Key::new(it.row()), it.prepared, Action::Add(it.delta)),
+            ParsedChange::Addition(it) => {
+                (self.spell_row(it.rank()), it.prepared, Action::Add(it.delta))
+            }
             ParsedChange::Intent => self.intent.take()?,
         };
         let intent = Intent { id: self.ids.spell_last(self.context.owner), prepared, action };
@@ -163,29 +182,13 @@ impl<'a> Decoder<'a> {
     }
 
     #[inline(always)]
-    fn number(&mut self) -> Option<u64> {
-        match self.rest.split_first()? {
-            (&small @ ..0x80, rest) => {
-                self.rest = rest;
-                Some(small.into())
-            }
-            _ => varint::take(&mut self.rest),
-        }
-    }
-
-    #[inline(always)]
-    fn delta(&mut self) -> Option<i64> {
-        varint::take_signed(&mut self.rest)
-    }
-
-    #[inline(always)]
-    fn transaction(&mut self, source: u8) -> Option<Attempt> {
+    fn transaction(&mut self, rest: &mut &[u8], source: u8) -> Option<Attempt> {
         if source == SAME_TRANSACTION {
             return self.context.attempt;
         }
-        let owner = self.ids.read(&mut self.rest)?;
+        let owner = self.ids.read(rest)?;
         let (source, change) =
-            ((source != NEW_SOURCE).then_some(source.into()), unzigzag(self.number()?));
+            ((source != NEW_SOURCE).then_some(source.into()), unzigzag(take_varied(rest)?));
         let (began, incarnation) = match source {
             Some(source) => {
                 let last: Option<Attempt> = self.context.sources[source];
@@ -193,21 +196,26 @@ impl<'a> Decoder<'a> {
                 (began.0.wrapping_add(change.wrapping_mul(SLOT.cast_unsigned())), incarnation)
             }
             None => {
-                let incarnation = u32::from_le_bytes(self.rest.split_off(..4)?.try_into().ok()?);
+                let incarnation = u32::from_le_bytes(rest.split_off(..4)?.try_into().ok()?);
                 (self.context.last_began().wrapping_add(change), incarnation)
             }
         };
         let attempt = Attempt { began: Timestamp(began), incarnation };
-        let rank = || self.ids.spell_last(owner).rank();
+        let rank = || self.ids.last(owner).rank();
         self.context.note_transaction((owner, rank), attempt, source);
         Some(attempt)
     }
 
     #[inline(always)]
-    fn staging_record(&mut self, flags: u8, mut rows: Option<&mut Vec<Key>>) -> Option<Memo<'a>> {
-        let memo = self.memo()?;
+    fn staging_record<'a>(
+        &mut self,
+        rest: &mut &'a [u8],
+        flags: u8,
+        mut rows: Option<&mut Vec<Key>>,
+    ) -> Option<Memo<'a>> {
+        let memo = take_memo(rest)?;
         let mut count = match flags >> COUNT_SHIFT {
-            0 => self.number()?,
+            0 => take(rest)?,
             count => count.into(),
         };
         if flags & OWN_ROW != 0 {
@@ -218,15 +226,15 @@ impl<'a> Decoder<'a> {
         }
         let spelled = rows.is_some().then(|| memo.spell(self.context.owner));
         for _ in 0..count {
-            let number = self.number()?;
+            let number = take(rest)?;
             match rows.as_mut().zip(spelled.as_ref()) {
                 Some((rows, memo)) => {
-                    let row = self.row(number, memo)?;
+                    let row = self.row(rest, number, memo)?;
                     rows.push(self.spell_row(row));
                 }
                 // The short forms change nothing that a later row depends on.
                 None if matches!(number % ROW_FORMS, NEAR | IN_MEMO) => {}
-                None => _ = self.read_spelled_row(number / ROW_FORMS)?,
+                None => *rest = self.read_spelled_row(rest, number / ROW_FORMS)?,
             }
         }
         Some(memo)
@@ -234,20 +242,31 @@ impl<'a> Decoder<'a> {
 
     /// The rank of the row that begins with this number. The context has its length.
     #[inline(always)]
-    fn row(&mut self, number: u64, memo: &[u8]) -> Option<u128> {
+    fn row(&mut self, rest: &mut &[u8], number: u64, memo: &[u8]) -> Option<u128> {
         match (number % ROW_FORMS, number / ROW_FORMS) {
             (NEAR, change) => self.last_row_with(self.context.near.wrapping_add(unzigzag(change))),
-            (IN_MEMO, place) => self.last_row_with(varint::take(&mut memo.get(place as usize..)?)?),
-            (_, lengths) => self.read_spelled_row(lengths),
+            (IN_MEMO, place) => self.last_row_with(take(&mut memo.get(place as usize..)?)?),
+            (_, lengths) => {
+                *rest = self.read_spelled_row(rest, lengths)?;
+                Some(self.context.row_rank)
+            }
         }
     }
 
-    #[cold]
-    fn read_spelled_row(&mut self, lengths: u64) -> Option<u128> {
-        let row = spelled_key(self.context.row_rank, lengths as usize, &mut self.rest).ok()?;
-        self.context.note_row(&row);
-        self.spelled_row = row;
-        Some(self.context.row_rank)
+    /// A segment's first row is spelled, and a small segment has few others.
+    #[inline(never)]
+    fn read_spelled_row<'a>(&mut self, mut rest: &'a [u8], lengths: u64) -> Option<&'a [u8]> {
+        let (lengths, Context { row_rank, row_length, .. }) = (lengths as usize, &mut self.context);
+        let (shared, added) = (lengths % PREFIX_LIMIT, lengths / PREFIX_LIMIT);
+        *row_length = shared + added;
+        if *row_length > MAX_SHORT_ROW_BYTES {
+            self.long_row = spelled_key(*row_rank, lengths, &mut rest).ok()?;
+            *row_rank = self.long_row.rank();
+        } else {
+            let added = rank(rest.split_off(..added)?) >> (8 * shared);
+            *row_rank = *row_rank & !(u128::MAX >> (8 * shared)) | added;
+        }
+        Some(rest)
     }
 
     #[inline(always)]
@@ -258,16 +277,16 @@ impl<'a> Decoder<'a> {
     /// The key of the row that was just read, given its rank.
     fn spell_row(&self, rank: u128) -> Key {
         let bytes = rank.to_be_bytes();
-        bytes.get(..self.context.row_length).map_or_else(|| self.spelled_row.clone(), Key::new)
+        bytes.get(..self.context.row_length).map_or_else(|| self.long_row.clone(), Key::new)
     }
+}
 
-    #[inline]
-    fn memo(&mut self) -> Option<Memo<'a>> {
-        let number = self.number()? as usize;
-        let (bytes, place) = (self.rest.split_off(..number / CUT_PLACES)?, number % CUT_PLACES);
-        let owner_place = (place != UNCUT).then_some(place as u8);
-        (place == UNCUT || place <= bytes.len()).then_some(Memo { bytes, owner_place })
-    }
+#[inline(always)]
+fn take_memo<'a>(rest: &mut &'a [u8]) -> Option<Memo<'a>> {
+    let number = take(rest)? as usize;
+    let (bytes, place) = (rest.split_off(..number / CUT_PLACES)?, number % CUT_PLACES);
+    let owner_place = (place != UNCUT).then_some(place as u8);
+    (place == UNCUT || place <= bytes.len()).then_some(Memo { bytes, owner_place })
 }
 
 /// Reads the rest of a key that begins as the one of this rank does.
