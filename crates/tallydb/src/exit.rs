@@ -78,6 +78,7 @@ pub fn code(error: &anyhow::Error) -> ExitCode {
         Some(Error::Invalid(_) | Error::IdConflict(_)) => 2,
         Some(
             Error::Overloaded
+            | Error::DiskFull
             | Error::Unavailable
             | Error::ClockUncertain
             | Error::Archive(_)

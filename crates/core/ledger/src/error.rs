@@ -75,6 +75,9 @@ pub enum Error {
     /// The cluster, or this client, has too much to do.
     #[error("the cluster is overloaded")]
     Overloaded,
+    /// It is a new write, and the nodes that would keep it have no room. Its code is `overloaded`.
+    #[error("the cluster's disks are full, so it takes no new writes until an operator makes room")]
+    DiskFull,
     /// No replica could serve it in time.
     #[error("no leaseholder could serve the request before its deadline")]
     Unavailable,
@@ -113,7 +116,7 @@ impl Error {
             Self::HistoryChanged(_) => "history_changed",
             Self::Denied(Denial::Unauthenticated) => "unauthenticated",
             Self::Denied(Denial::Forbidden) => "forbidden",
-            Self::Overloaded => "overloaded",
+            Self::Overloaded | Self::DiskFull => "overloaded",
             Self::Unavailable | Self::Archive(_) | Self::Importing => "unavailable",
             Self::ClockUncertain => "clock_uncertain",
             Self::OutcomeUnknown | Self::ReasonArchived(_) | Self::Unintelligible => {
@@ -128,6 +131,7 @@ impl Error {
         matches!(
             self,
             Overloaded
+                | DiskFull
                 | Unavailable
                 | ClockUncertain
                 | Archive(_)
@@ -196,6 +200,7 @@ impl From<Failure> for Error {
             }
             Failure::Denied(denial) => denial.into(),
             Failure::Archive(fault) => Self::Archive(fault),
+            Failure::DiskFull => Self::DiskFull,
             Failure::Importing => Self::Importing,
             Failure::OtherCluster => {
                 let problem = "the cluster was replaced, restored or recovered, and another has its addresses";

@@ -7,8 +7,8 @@ pub use tally_directory::{Placed, PlacementRound};
 pub use tally_range::{Fetch, LogBatch};
 use tally_storage::{Answer, Entry, Query, Write};
 use tally_types::{
-    Call, Denylist, Descriptor, Member, NodeId, OverloadCounts, PeerTiming, Position, ReplyBatch,
-    Suitability, Uptime,
+    Call, Denylist, Descriptor, Fullness, Member, NodeId, OverloadCounts, PeerTiming, Position,
+    ReplyBatch, Room, Suitability, Uptime,
 };
 
 use crate::{CommitList, Frame, OpenParcel, ReadList, SortingPlan, Timings};
@@ -72,6 +72,9 @@ pub enum Input {
     Drain,
     /// What only an operator can mend, outside the protocol, if anything. The node reports it to the directory.
     Hazard(Option<String>),
+    /// The room on the node's disk. Give it at the start, once a second, and within a tenth of a second of
+    /// the disk's [filling](Room::is_full).
+    Room(Room),
     /// Give up the leases that are left. The process ends once the log has synced.
     Stop,
     /// The time sources stepped. It must come no later than the first reading from after the step.
@@ -174,6 +177,12 @@ pub struct Status {
     pub is_cut_off: bool,
     /// Its engine has left a read or a write unfinished for seconds.
     pub engine_stuck: bool,
+    /// The room on its disk, once it has been told.
+    pub room: Option<Room>,
+    /// How far it has got into its reserve.
+    pub fullness: Fullness,
+    /// Ranges that it leads, and that refuse new writes for want of room.
+    pub full_ranges: usize,
     /// How many replicas it holds.
     pub replicas: usize,
     /// Its undamaged replicas of adopted ranges that know its store's lineage, in key order. Their votes are not blank.

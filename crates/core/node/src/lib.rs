@@ -104,6 +104,7 @@ mod rejoin;
 mod renewals;
 mod replicas;
 mod reporter;
+mod room;
 mod sorting;
 mod store;
 mod store_guard;

@@ -17,6 +17,7 @@ mod lifecycle;
 mod lists;
 mod prefetch;
 mod relay;
+mod room;
 mod route_lookup;
 mod status;
 mod steps;
@@ -67,6 +68,7 @@ use crate::{
         table::ReplicaTable,
     },
     reporter::Reporter,
+    room::RoomWatch,
     store::{
         batches::{EngineQueue, LogQueue},
         proposals::Proposals,
@@ -93,6 +95,7 @@ pub struct Node {
 
     // Whether the clock and the disk can be trusted.
     monitor: HealthMonitor,
+    room: RoomWatch,
     /// The start time comes from a reading whose ε was over the limit.
     has_uncertain_start: bool,
     guard: StoreGuard,
@@ -168,6 +171,7 @@ impl Node {
         host.geography.learn(config.known_zones.iter().copied());
         let mut node = Self {
             monitor: HealthMonitor::new(config.epsilon_limit, stamped),
+            room: RoomWatch::default(),
             has_uncertain_start: clock.epsilon() > config.epsilon_limit,
             guard: StoreGuard::new(identity, &mut host, now.uptime),
             replicas: ReplicaTable::default(),
@@ -275,6 +279,7 @@ impl Node {
                 self.monitor.draining = true;
             }
             Input::Hazard(hazard) => self.monitor.hazard = hazard,
+            Input::Room(room) => self.take_room(room),
             Input::Stop => {
                 self.with_each(Replica::stop);
                 if let Some(clock) = self.monitor.believed() {

@@ -6,8 +6,8 @@ use rand::{RngExt, rngs::SmallRng};
 use tally_storage::{Log, LogWrite, Write};
 use tally_txn::{Caller, Effect, Referral, TimestampAllocator};
 use tally_types::{
-    Descriptor, Interval, NodeId, RangeId, Rejection, Request, Response, Span, Steps, Suitability,
-    Timestamp, TimestampLane, Uptime, limits::Sizes,
+    Descriptor, Fullness, Interval, NodeId, RangeId, Rejection, Request, Response, Span, Steps,
+    Suitability, Timestamp, TimestampLane, Uptime, limits::Sizes,
 };
 
 use crate::{
@@ -99,6 +99,7 @@ impl Host {
             stores: Stores {
                 log,
                 log_pressure: LogPressure::Low,
+                fullness: Fullness::Roomy,
                 sync_time: Duration::ZERO,
                 written: 0,
                 flushed: 0,
@@ -147,10 +148,16 @@ impl Host {
     /// Whether the node wants more leases. A node that is catching up on some ranges would be slow
     /// to serve another, even if its replica of that range is current.
     pub fn wants_leases(&self) -> bool {
-        self.wants_lease_of(RangeId::FIRST_DATA)
+        self.has_room() && self.wants_lease_of(RangeId::FIRST_DATA)
     }
 
-    /// The same for one range.
+    /// Whether the node's disk has room besides its reserve.
+    #[inline]
+    pub fn has_room(&self) -> bool {
+        self.stores.fullness == Fullness::Roomy
+    }
+
+    /// Whether the node wants the lease of one range, apart from its room.
     pub(crate) fn wants_lease_of(&self, range: RangeId) -> bool {
         self.fitness_for(range) == Fitness::Fit
             && self.uptime - self.behind > timing::CATCH_UP_PERIOD
@@ -216,6 +223,8 @@ pub struct Stores {
     pub log: Arc<dyn Log>,
     /// How badly the node needs to truncate its log.
     pub log_pressure: LogPressure,
+    /// How short of room the node's disk is.
+    pub fullness: Fullness,
     /// About the longest that a sync of the log has lately taken.
     pub sync_time: Duration,
     /// The last engine batch that queries can see.

@@ -15,6 +15,7 @@ mod lease;
 mod merge;
 mod planner;
 mod read_index;
+mod room;
 mod traffic;
 
 use std::{collections::BTreeMap, mem};
@@ -33,7 +34,8 @@ pub use self::{
     merge::MergeFailure,
 };
 use self::{
-    ceiling::Ceiling, lease::Lease, merge::UndoneMerge, read_index::ReadIndex, traffic::Traffic,
+    ceiling::Ceiling, lease::Lease, merge::UndoneMerge, read_index::ReadIndex, room::RoomVerdict,
+    traffic::Traffic,
 };
 use crate::{
     Command, CommitRule, Event, Host, RangeEffect, RangeState, TenureId,
@@ -108,6 +110,8 @@ pub(crate) struct Leader {
     pub safe_time: Timestamp,
     /// The range takes no new work, because too much earlier work is unfinished.
     pub congested: bool,
+    /// What follows from the members' full disks.
+    pub room: RoomVerdict,
     pub undone_merge: Option<UndoneMerge>,
     /// The index of the last `Archive` that this leader logged.
     pub last_archive_step: u64,
@@ -149,6 +153,7 @@ impl Leader {
             proposed_safe: None,
             safe_time: Timestamp::ZERO,
             congested: false,
+            room: RoomVerdict::default(),
             undone_merge: None,
             last_archive_step: 0,
             load_failed: None,
@@ -273,6 +278,7 @@ impl Leader {
                 let (span, next) = (descriptor.span.clone(), ctx.group.last_index() + 1);
                 let horizon = ctx.state.oldest_valid_read();
                 let mut tenure = Tenure::new(&mut guard, span, floor, locks, horizon, next);
+                tenure.set_intake(self.room.intake);
                 tenure.warm_up(mem::take(&mut self.warm_rows));
                 let id = TenureId { range: descriptor.id, opened };
                 self.phase = Phase::Serving(id, RunningTenure::new(tenure));

@@ -9,7 +9,7 @@ use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tally_storage::StoredLog;
-use tally_types::{LogPoint, NodeId, RangeId, Timestamp, Uptime};
+use tally_types::{Fullness, LogPoint, NodeId, RangeId, Timestamp, Uptime};
 
 pub use self::block::RaftBlock;
 use crate::{Admission, Disk, eras::Era, quorum::VoteTrust, safe_time::SafePoint};
@@ -55,6 +55,8 @@ pub struct Heartbeat {
     /// The furthest lease end that this leader has asked for, if that is beyond the one that it asks
     /// for now, and otherwise zero. The receiver may have promised it before a restart.
     pub(crate) asked_earlier: Timestamp,
+    /// The receiver's disk is full, and the range can do without it. `None` until the receiver has answered.
+    pub(crate) is_excused: Option<bool>,
 }
 
 impl Heartbeat {
@@ -128,6 +130,8 @@ pub struct FollowerStatus {
     pub(crate) disk: Disk,
     /// Its node's count of defections from the leader's node. See `leader_checks.rs`.
     pub(crate) defections: u64,
+    /// How short of room its node's disk is.
+    pub(crate) fullness: Fullness,
 }
 
 impl FollowerStatus {

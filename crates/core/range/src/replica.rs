@@ -9,6 +9,7 @@ mod heartbeats;
 mod may_serve;
 mod memory;
 mod merge;
+mod room;
 mod serve;
 mod strong_reads;
 
@@ -73,6 +74,8 @@ pub struct Replica {
     subsumed_at: Uptime,
     /// The engine cannot read all of the range's data.
     is_damaged: bool,
+    /// What a leader last said of its room. See `leader/room.rs`.
+    is_excused: bool,
     /// An entry that could not be read when the replica opened, and was not then known to be committed.
     damaged_tail: Option<LogPoint>,
     /// The commit index when its node started. Damage up to there shows only as the entries are applied.
@@ -128,6 +131,7 @@ impl Replica {
             stall: StallDetector::default(),
             subsumed_at: host.uptime,
             is_damaged: false,
+            is_excused: false,
             damaged_tail: None,
             commit_at_start: 0,
             paused_at: None,
@@ -291,6 +295,9 @@ impl Replica {
     pub fn receive(&mut self, from: Sender, mut message: RaftMessage, host: &mut Host) {
         if self.is_from_other_history(from, &message) {
             return reached("vote across two histories dropped");
+        }
+        if !host.has_room() && !self.has_room_for(&message, host) {
+            return reached("entries dropped for a full disk");
         }
         // An append counts for no more or less for its sender's store.
         if !message.is_append()

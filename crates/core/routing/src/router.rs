@@ -444,8 +444,10 @@ impl<T> Router<T> {
         pending.was_contended |= rejection == Rejection::Contended;
         let invites_retry = matches!(rejection, Rejection::Unavailable | Rejection::Contended);
         let RequestState::Sent { to, at, version, .. } = pending.state else {
-            if matches!(rejection, Rejection::Overloaded(_)) && pending.is_unwritten() {
-                self.finish(now, serial, Err(Failure::Overloaded));
+            if let Rejection::Overloaded(reason) = rejection
+                && pending.is_unwritten()
+            {
+                self.finish(now, serial, Err(reason.into()));
             } else if invites_retry && pending.is_too_late_to_repeat(now) {
                 self.expire(now, serial);
             }
@@ -488,8 +490,10 @@ impl<T> Router<T> {
             // An earlier copy may yet be answered.
             Rejection::Overloaded(_) if is_too_late && pending.may_have_written() => {}
             // Only a leaseholder says this. Another copy would go ahead of those that wait there.
-            Rejection::Overloaded(Overload::CrowdedAccount) if pending.is_unwritten() => {
-                self.finish(now, serial, Err(Failure::Overloaded));
+            Rejection::Overloaded(reason @ (Overload::CrowdedAccount | Overload::DiskFull))
+                if pending.is_unwritten() =>
+            {
+                self.finish(now, serial, Err(reason.into()));
             }
             // It may be the relay's own trouble. The leaseholder will say if it is not.
             Rejection::Overloaded(_) | Rejection::Unavailable | Rejection::ClockUncertain
@@ -502,7 +506,7 @@ impl<T> Router<T> {
                 self.sleep(now, serial);
             }
             Rejection::Overloaded(_) if pending.is_call_in_doubt() => self.sleep(now, serial),
-            Rejection::Overloaded(_) => self.finish(now, serial, Err(Failure::Overloaded)),
+            Rejection::Overloaded(reason) => self.finish(now, serial, Err(reason.into())),
             Rejection::Redirect(_) if pending.only.is_some() => {
                 self.finish(now, serial, Err(Failure::Unavailable));
             }

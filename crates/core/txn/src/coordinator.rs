@@ -9,6 +9,7 @@ mod answers;
 mod claims;
 mod contention;
 mod decline;
+mod intake;
 mod recheck;
 mod round;
 
@@ -16,7 +17,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use smallvec::SmallVec;
 use tally_types::{
-    ArchiveFault, Attempt, Decision, Failure, Key, Lead, Obstacle, Outcome, Overload,
+    ArchiveFault, Attempt, Decision, Failure, Intake, Key, Lead, Obstacle, Outcome, Overload,
     ProtocolRequest, Record, Refusal, Rejection, Response, Set, SlabHandle, SlabLookup, SlabMap,
     Timestamp, Transaction, Uptime, Vote,
     limits::transaction_weight,
@@ -261,6 +262,9 @@ impl Coordinator {
     /// Goes on with an id that has no record, and no attempt under way.
     fn proceed(&mut self, handle: SlabHandle, context: &mut CoordinatorContext) {
         let (id, open) = self.open.get_mut(handle).expect("the id is open");
+        if context.out.intake != Intake::All && !open.is_claimed {
+            open.refuse_for_want_of_room(context.out);
+        }
         let next = first_commit(&open.waiting).map(|(_, transaction)| transaction.clone());
         let is_claim = |waiting: &Waiting| matches!(waiting.want, Want::ClaimId(_));
         if open.is_claimed || next.is_none() && open.waiting.iter().any(is_claim) {
@@ -352,6 +356,9 @@ impl Coordinator {
             }
             Err(Failure::Overloaded) => {
                 self.abort(vote_id.open, Some(Rejection::Overloaded(Overload::Downstream)), context)
+            }
+            Err(Failure::DiskFull) => {
+                self.abort(vote_id.open, Some(Rejection::Overloaded(Overload::DiskFull)), context)
             }
             Err(Failure::Archive(fault)) => {
                 self.abort(vote_id.open, Some(Rejection::Archive(fault)), context)

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use slab::Slab;
 use tally_types::{
-    Attempt, Call, CallId, Failure, Key, NodeId, Position, ProtocolRequest, Record, Rejection,
-    Request, Response, ScanKind, SlabHandle, Span, Timestamp, Uptime, Vote, shrink_slab,
+    Attempt, Call, CallId, Failure, Intake, Key, NodeId, Position, ProtocolRequest, Record,
+    Rejection, Request, Response, ScanKind, SlabHandle, Span, Timestamp, Uptime, Vote, shrink_slab,
     testhooks::{Limit, limit},
 };
 
@@ -232,6 +232,8 @@ pub(crate) struct Outbox {
     pub votes: VecDeque<(VoteId, Result<Vote, Failure>)>,
     /// The records that claims have left, for this range's coordinator.
     pub claimed: Vec<(Key, Record)>,
+    /// Which new writes the range's disks have room for.
+    pub intake: Intake,
     /// The requests that are still to be answered, by tag.
     asked: Slab<Asked>,
 }
@@ -243,6 +245,7 @@ impl Outbox {
             effects: Vec::new(),
             votes: VecDeque::new(),
             claimed: Vec::new(),
+            intake: Intake::All,
             asked: Slab::new(),
         }
     }

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use tally_storage::{Answer, Change};
 use tally_types::{
-    DataRequest, Failure, Interval, Item, Key, ProtocolRequest, Rejection, Response, Scanned, Span,
-    Timestamp, Uptime, When,
+    DataRequest, Failure, Intake, Interval, Item, Key, ProtocolRequest, Rejection, Response,
+    Scanned, Span, Timestamp, Uptime, When,
 };
 
 pub use self::{inputs::TenureInput, prefetch::PREFETCH_GROUP};
@@ -305,6 +305,11 @@ impl Tenure {
         if !out.claimed.is_empty() {
             coordinator.take_claimed_records(&mut CoordinatorContext { span, rows, guard, out });
         }
+    }
+
+    /// Says which new writes the range's disks have room for.
+    pub fn set_intake(&mut self, intake: Intake) {
+        self.out.intake = intake;
     }
 
     /// Notes that the engine has the log up to `written`.

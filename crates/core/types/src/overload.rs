@@ -77,6 +77,8 @@ reasons! {
     GatewayScans = "gateway_scans",
     /// Too many reads wait for the archive.
     ArchiveReads = "archive_reads",
+    /// The replicas of a range that have room on their disks are too few to commit.
+    DiskFull = "disk_full",
 }
 
 /// How many refusals there have been for each reason.

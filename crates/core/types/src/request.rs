@@ -625,6 +625,9 @@ pub enum Failure {
     #[error("the cluster is overloaded")]
     Overloaded,
     /// It changed nothing, and never will.
+    #[error("the cluster's disks are full")]
+    DiskFull,
+    /// It changed nothing, and never will.
     #[error("{0}")]
     Invalid(String),
     /// It changed nothing, and never will.
@@ -645,6 +648,12 @@ pub enum Failure {
     /// It may have taken effect, or may yet. Send it again unchanged.
     #[error("the outcome is unknown; send the request again unchanged")]
     OutcomeUnknown,
+}
+
+impl From<Overload> for Failure {
+    fn from(reason: Overload) -> Self {
+        if reason == Overload::DiskFull { Self::DiskFull } else { Self::Overloaded }
+    }
 }
 
 #[cfg(test)]

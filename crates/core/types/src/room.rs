@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::{Action, Transaction};
+
 /// The room on the fullest of a node's volumes, in bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Room {
@@ -22,5 +24,54 @@ impl Room {
     /// What is free besides the reserve.
     pub fn spare(&self) -> u64 {
         self.free.saturating_sub(self.reserve)
+    }
+}
+
+/// How far a node has got into its reserve.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Fullness {
+    /// It has room besides the reserve.
+    #[default]
+    Roomy,
+    /// It has only the reserve.
+    Full,
+    /// What is left of the reserve is kept for the entries that reads and elections need.
+    Scarce,
+}
+
+/// Which new writes a range has room for. Whatever this says, a write that was made is found again, and
+/// one that is prepared is decided.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Intake {
+    /// All of them.
+    #[default]
+    All,
+    /// Only changes to an account's state or its credit limit, such as a freeze.
+    Urgent,
+    /// None.
+    Nothing,
+}
+
+impl Intake {
+    /// Whether a coordinator may begin an attempt at `transaction`.
+    #[inline]
+    pub fn takes(self, transaction: &Transaction) -> bool {
+        let is_urgent = |action| matches!(action, &Action::Relabel { .. } | &Action::Limit(_));
+        match self {
+            Self::All => true,
+            Self::Urgent => transaction.ops.first().is_some_and(|op| is_urgent(&op.action)),
+            Self::Nothing => false,
+        }
+    }
+
+    /// Whether a row may take part in another range's transaction, of which it knows only the `id`. That
+    /// of a change to an account lets it write its row of the action log.
+    #[inline]
+    pub fn takes_part_in(self, id: &[u8]) -> bool {
+        match self {
+            Self::All => true,
+            Self::Urgent => matches!(id, [1, .., 0xff, 2]),
+            Self::Nothing => false,
+        }
     }
 }

@@ -87,6 +87,7 @@ impl ImportGate {
             match timeout_at(deadline, self.catch_up(true)).await {
                 _ if self.knows(Known::Open) => return Ok(()),
                 Ok(Err(Error::Overloaded)) => Some(Failure::Overloaded),
+                Ok(Err(Error::DiskFull)) => Some(Failure::DiskFull),
                 Ok(Err(Error::ClockUncertain)) => Some(Failure::ClockUncertain),
                 _ => Some(Failure::Unavailable),
             }

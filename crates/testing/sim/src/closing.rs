@@ -250,6 +250,9 @@ impl World {
             let (node, handles) = (machine.id(), machine.disk.engine.open_handles());
             match self.status(node) {
                 Some(status) if !status.ready => return Err(format!("node {node} is {status:?}")),
+                Some(status) if status.full_ranges > 0 => {
+                    return Err(format!("node {node} lacks room"));
+                }
                 Some(_) if handles > 0 => return Err(format!("node {node} keeps a snapshot")),
                 _ => {}
             }

@@ -73,10 +73,15 @@ impl Plan {
     pub fn new(seed: u64) -> Self {
         let (mut rng, mut scanner) = (Rng::new(seed), Rng::new(seed ^ 1 << 63));
         let mut follower = Rng::new(seed ^ 1 << 62);
+        let (layout, workload) = (Layout::draw(&mut rng.fork()), Workload::draw(&mut rng.fork()));
+        let mut faults = Fault::draw(&mut rng.fork());
+        if Rng::new(seed ^ 1 << 61).chance(0.25) {
+            faults.extend([Fault::FullDisk].repeat(faults.len().div_ceil(6)));
+        }
         Self {
-            layout: Layout::draw(&mut rng.fork()),
-            workload: Workload::draw(&mut rng.fork()),
-            faults: Fault::draw(&mut rng.fork()),
+            layout,
+            workload,
+            faults,
             gap: ms(rng.pick(&[400, 1000, 1000, 2500])),
             length: Duration::from_secs(rng.pick(&[10, 15, 25])),
             transactors: Rng::new(!seed).pick(&[0, 0, 2, 6]),

@@ -18,6 +18,7 @@ mod declines;
 mod failover;
 mod floods;
 mod founding;
+mod full_disks;
 mod fuzz;
 mod holds;
 mod identities;

@@ -168,6 +168,7 @@ pub fn failure(error: &Error) -> Failure {
         | Error::Denied(_)
         | Error::HistoryChanged(_)
         | Error::Overloaded
+        | Error::DiskFull
         | Error::Unavailable
         | Error::Archive(_)
         | Error::Importing

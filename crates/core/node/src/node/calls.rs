@@ -201,6 +201,7 @@ impl Node {
             }
             let is_early = request.awaits_safe_time()
                 && !replica.checks_restore(request)
+                && !replica.is_excused(&self.host)
                 && !replica.awaits_fence(request, &self.host)
                 && (replica.leads() || !request.prefers_leader());
             match self.delay(moment, is_early, arrived) {

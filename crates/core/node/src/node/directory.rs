@@ -55,7 +55,7 @@ impl Node {
                     .map(|range| self.advice_on_divergence(range))
                     .or_else(|| self.monitor.hazard.clone()),
                 disk_hangs: !self.monitor.disk_works(),
-                room: None,
+                room: self.room.to_report(),
                 engine_stuck: self.monitor.engine.is_stuck,
                 clock_failed: self.monitor.usable(self.monitor.reading()).is_none(),
                 clock_behind: self.is_clock_behind(),

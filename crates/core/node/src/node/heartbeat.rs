@@ -110,8 +110,10 @@ impl Node {
         let sync_time = &mut self.host.stores.sync_time;
         *sync_time = (*sync_time * 7 / 8).max(slowest).max(self.log.stalled(now));
 
+        self.engine.flush_wanted |= self.room.take_flush(self.log.last_done);
+        let log_limit = self.config.limits.log_bytes.min(self.room.log_limit(now));
         let log_bytes: u64 = self.replicas.iter().map(|replica| replica.log_bytes()).sum();
-        self.host.stores.log_pressure = match log_bytes / self.config.limits.log_bytes.max(1) {
+        self.host.stores.log_pressure = match log_bytes / log_limit.max(1) {
             0 => LogPressure::Low,
             1 => LogPressure::High,
             _ => LogPressure::Critical,

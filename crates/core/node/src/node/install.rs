@@ -80,6 +80,7 @@ impl Node {
             }
             _ => false,
         };
+        let is_wanted = is_wanted && self.has_room_for_snapshot(&step);
         // A node with no replicas syncs nothing, and would not find out that its disk hangs.
         self.host.out.log.sync |= is_wanted;
         let (snapshots, context) = &mut self.snapshots_and_context();

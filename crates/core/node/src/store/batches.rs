@@ -159,7 +159,7 @@ pub(crate) struct EngineQueue {
     flushing: (u64, Uptime),
     unflushed_bytes: u64,
     /// The engine is flushed once `unflushed_bytes` reaches this.
-    flush_bytes: u64,
+    pub flush_bytes: u64,
     /// Flush soon, even if there is little to flush.
     pub flush_wanted: bool,
     /// Some range serves only after the next flushes. See `tally_range`'s `adoption.rs`.

@@ -166,6 +166,7 @@ impl Election {
         let position = descriptor.voters.iter().position(|voter| *voter == host.id).unwrap_or(0);
         let after_the_fit = if host.fitness_for(descriptor.id) == Fitness::Fit
             && host.suitability <= Suitability::Standby
+            && host.has_room()
         {
             0
         } else {

@@ -117,7 +117,7 @@ impl Leader {
         index
     }
 
-    /// Sheds the lease of an unfit node or a damaged replica, admits new stores, leaves joint
+    /// Sheds the lease of an unfit or full node or a damaged replica, admits new stores, leaves joint
     /// consensus, and drops abandoned learners.
     pub fn housekeep(&mut self, is_damaged: bool, ctx: &mut LeaderContext) {
         let descriptor = &ctx.state.descriptor;
@@ -132,6 +132,11 @@ impl Leader {
         let change = if matches!(self.phase, Phase::TransferringLease(_)) {
             return;
         } else if must_leave && let Some(successor) = self.planner(ctx).successor() {
+            RangeChange::LeaseTransfer(successor)
+        } else if !ctx.host.has_room()
+            && let Some(successor) = self.planner(ctx).successor_with_room()
+        {
+            reached("lease left a full disk");
             RangeChange::LeaseTransfer(successor)
         } else if is_turn_over && let Some(successor) = self.planner(ctx).next_in_turn() {
             reached("lease passed between damaged replicas");
@@ -192,7 +197,7 @@ impl Leader {
         LeaderContext { state, group, host, .. }: &'a LeaderContext,
     ) -> Planner<'a> {
         let (size, undone_merge) = (self.size.as_ref(), self.undone_merge);
-        Planner { state, group, lease: &self.lease, size, undone_merge, host }
+        Planner { state, group, lease: &self.lease, room: &self.room, size, undone_merge, host }
     }
 
     /// The tenure must do nothing more before it is closed.

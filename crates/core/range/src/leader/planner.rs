@@ -10,11 +10,12 @@ use std::sync::Arc;
 
 use tally_txn::Caller;
 use tally_types::{
-    Contents, Descriptor, Gap, MERGE_LIMIT, MIN_VOTERS, NodeId, Position, RangeId, RangeRequest,
-    Rejection, Request, Reshape, Response, Restore, Size, Timestamp, Uptime, is_collected, wire,
+    Contents, Descriptor, Fullness, Gap, MERGE_LIMIT, MIN_VOTERS, NodeId, Position, RangeId,
+    RangeRequest, Rejection, Request, Reshape, Response, Restore, Size, Timestamp, Uptime,
+    is_collected, wire,
 };
 
-use super::{lease::Lease, merge::UndoneMerge};
+use super::{lease::Lease, merge::UndoneMerge, room::RoomVerdict};
 use crate::{
     Admission, Command, Host, MergeData, RangeState,
     group::{Group, MemberChange},
@@ -95,6 +96,7 @@ pub(crate) struct Planner<'a> {
     pub state: &'a RangeState,
     pub group: &'a Group,
     pub lease: &'a Lease,
+    pub room: &'a RoomVerdict,
     pub size: Option<&'a Size>,
     pub undone_merge: Option<UndoneMerge>,
     pub host: &'a Host,
@@ -333,8 +335,17 @@ impl Planner<'_> {
 
     /// A voter that could take the lease now. The choice varies with the range, to spread leases.
     pub fn successor(&self) -> Option<NodeId> {
+        self.successor_with_room().or_else(|| self.successor_among(|_| true))
+    }
+
+    /// The same, but none whose disk is full.
+    pub fn successor_with_room(&self) -> Option<NodeId> {
+        self.successor_among(|voter| self.has_room(voter))
+    }
+
+    fn successor_among(&self, may_be: impl Fn(NodeId) -> bool) -> Option<NodeId> {
         let descriptor = &self.state.descriptor;
-        let able = |voter: &&NodeId| **voter != self.host.id && self.could_lead(**voter);
+        let able = |it: &&NodeId| **it != self.host.id && may_be(**it) && self.could_lead(**it);
         let able: Vec<_> = descriptor.voters.iter().filter(able).collect();
         descriptor.id.0.checked_rem(able.len() as u64).map(|choice| *able[choice as usize])
     }
@@ -351,6 +362,10 @@ impl Planner<'_> {
         self.is_caught_up(node) && self.follower(node).is_some_and(|follower| follower.could_lead)
     }
 
+    fn has_room(&self, node: NodeId) -> bool {
+        self.follower(node).is_some_and(|follower| follower.fullness == Fullness::Roomy)
+    }
+
     /// Whether a member has flushed the present descriptor. A learner that was a member a moment
     /// ago may have yet to apply its own removal.
     fn is_current(&self, node: NodeId) -> bool {
@@ -365,6 +380,7 @@ impl Planner<'_> {
     fn has_log(&self, node: NodeId) -> bool {
         // A member only a few entries behind still needs a snapshot if the log has dropped them.
         self.group.matched(node) >= self.group.log().base()
+            && !self.room.excuses(node)
             && self.follower(node).is_some_and(|follower| {
                 follower.confirmed
                     && follower.applied.index + MAX_CAUGHT_UP_LAG >= self.group.committed()

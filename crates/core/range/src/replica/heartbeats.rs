@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tally_types::{NodeId, Timestamp, Uptime};
+use tally_types::{Fullness, NodeId, Timestamp, Uptime};
 
 use super::{Allegiance, Comparison, Replica};
 use crate::{
@@ -44,7 +44,10 @@ impl Replica {
             if leader.proposed_safe.is_none() {
                 leader.proposed_safe = safe.map(|(index, time)| SafePoint { index, time });
             }
-            let answers = |member: &NodeId| leader.lease.follower(*member, host.uptime).is_some();
+            let answers = |member: &NodeId| {
+                leader.lease.follower(*member, host.uptime).is_some()
+                    && !leader.room.excuses(*member)
+            };
             let members = self.state.descriptor.members();
             let kept_for = members
                 .filter(|member| host.stores.log_pressure == LogPressure::Low || answers(member));
@@ -139,6 +142,7 @@ impl Replica {
         if !self.leads() {
             return;
         }
+        self.lead(host, Leader::review_room);
         let own = self.promise(host.id, renewal.until, host);
         let renewal = Renewal { ceiling: host.ceiling.synced(), ..renewal };
         let Self { leader: Some(leader), state, group, .. } = self else { return };
@@ -169,6 +173,10 @@ impl Replica {
                 diverged,
                 safe: self.safe.reached(),
                 asked_earlier,
+                is_excused: leader
+                    .lease
+                    .follower(member, host.uptime)
+                    .map(|_| leader.room.excuses(member)),
             };
             send(member, heartbeat);
         }
@@ -189,6 +197,7 @@ impl Replica {
                 self.safe.learn(heartbeat.safe, self.state.applied.index);
             }
             self.truncatable = heartbeat.truncatable;
+            self.is_excused = heartbeat.is_excused.unwrap_or(self.is_excused);
             if heartbeat.last_index > self.state.applied.index + MAX_CAUGHT_UP_LAG {
                 host.behind = host.uptime;
             }
@@ -220,6 +229,7 @@ impl Replica {
         let has_stalled = self.stall.stepped_down_recently(host.uptime);
         FollowerStatus {
             defections: host.checks.defections_from(leader),
+            fullness: host.stores.fullness,
             forgotten: self.promises.forgotten,
             inherited_ceiling: host.ceiling.inherited(),
             disk: self.group.disk,
@@ -282,6 +292,12 @@ impl Replica {
                     electorate,
                     host.uptime,
                 );
+                if follower.fullness != Fullness::Roomy || leader.room.is_in_force {
+                    self.lead(host, Leader::review_room);
+                }
+                let Some(leader) = self.leader.as_ref().filter(|it| !it.room.excuses(from)) else {
+                    return;
+                };
                 if follower.is_damaged {
                     self.events.push(Event::NeedsSnapshot(from));
                 }

@@ -1,7 +1,7 @@
 //! The requests that a row serves, and how each is answered.
 
 use tally_types::{
-    Action, Attempt, Failure, Head, Key, Op, Patience, Priority, Refusal, Rejection,
+    Action, Attempt, Failure, Head, Intake, Key, Op, Patience, Priority, Refusal, Rejection,
     ReservationIndex, Response, Timestamp, Uptime, Vote,
     testhooks::{Bug, planted},
 };
@@ -121,6 +121,17 @@ impl Writer {
             Self::Local { vote_id, id, .. } => Some((id, vote_id.attempt)),
             Self::Remote { id, attempt, .. } => Some((id, *attempt)),
         }
+    }
+
+    /// Whether the range's disks have room for its write. An attempt that began here goes on.
+    #[inline]
+    pub(super) fn fits(&self, intake: Intake) -> bool {
+        intake == Intake::All
+            || match self {
+                Self::Alone(_) => false,
+                Self::Local { .. } => true,
+                Self::Remote { id, .. } => intake.takes_part_in(id),
+            }
     }
 
     pub(super) fn priority(&self) -> Priority {

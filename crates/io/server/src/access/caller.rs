@@ -188,7 +188,9 @@ impl Caller {
                         return Ok(());
                     }
                 }
-                Err(failure @ (Failure::Overloaded | Failure::ClockUncertain)) => {
+                Err(
+                    failure @ (Failure::Overloaded | Failure::DiskFull | Failure::ClockUncertain),
+                ) => {
                     return Err(failure);
                 }
                 // The row may have been written, but the operation has not been begun.

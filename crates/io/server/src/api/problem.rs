@@ -106,7 +106,7 @@ impl From<Error> for Problem {
             Error::IdConflict(_) => (StatusCode::CONFLICT, None),
             Error::Denied(Denial::Unauthenticated) => (StatusCode::UNAUTHORIZED, None),
             Error::Denied(Denial::Forbidden) => (StatusCode::FORBIDDEN, None),
-            Error::Overloaded => (StatusCode::TOO_MANY_REQUESTS, None),
+            Error::Overloaded | Error::DiskFull => (StatusCode::TOO_MANY_REQUESTS, None),
             Error::Unavailable | Error::ClockUncertain | Error::Archive(_) | Error::Importing => {
                 (StatusCode::SERVICE_UNAVAILABLE, None)
             }

@@ -187,6 +187,7 @@ fn as_own_rejection(failure: Failure) -> Rejection {
 fn rejection(failure: Failure) -> Rejection {
     match failure {
         Failure::Overloaded => Rejection::Overloaded(Overload::Downstream),
+        Failure::DiskFull => Rejection::Overloaded(Overload::DiskFull),
         Failure::ClockUncertain => Rejection::ClockUncertain,
         Failure::Denied(denial) => Rejection::Denied(denial),
         Failure::Archive(fault) => Rejection::Archive(fault),

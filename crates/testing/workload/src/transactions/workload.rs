@@ -245,7 +245,11 @@ impl Workload {
             Ok(Ending::Declined(receipt)) => RunOutcome::Declined(receipt.timestamp),
             Ok(_)
             | Err(
-                Error::Overloaded | Error::Unavailable | Error::ClockUncertain | Error::Archive(_),
+                Error::Overloaded
+                | Error::DiskFull
+                | Error::Unavailable
+                | Error::ClockUncertain
+                | Error::Archive(_),
             ) => RunOutcome::Failed,
             Err(error) if is_expired(error) => RunOutcome::Expired,
             Err(Error::Invalid(invalid)) if invalid.is_too_far_ahead => RunOutcome::TooFarAhead,

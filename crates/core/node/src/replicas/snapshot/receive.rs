@@ -351,7 +351,7 @@ impl Receiver {
     /// Makes sure that no snapshot which has been accepted so far is installed.
     pub fn drop_all(&mut self) {
         for incoming in self.incoming.values_mut() {
-            reached("snapshot dropped by a node that became ready");
+            reached("snapshot dropped by a node that became ready or full");
             incoming.is_dropped = true;
         }
     }
