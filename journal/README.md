@@ -48,6 +48,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [slow-nodes.md](slow-nodes.md): judging a node by what its peers see of it
 - [regions.md](regions.md): keeping all leases in one region, chosen by measurement
 - [broken-links.md](broken-links.md): going round a partial partition, and sharing a slow link
+- [full-disks.md](full-disks.md): a reserve that is spent write by write, and ranges that refuse only new writes
 - [lost-disks.md](lost-disks.md): what the vote of a node that may have forgotten is worth
 - [rejoin-without-clocks.md](rejoin-without-clocks.md): nonces and quorum rounds, in place of the timeouts that guarded a lost disk
 - [store-identities.md](store-identities.md): each range admits a new disk for itself, in its own log

@@ -214,11 +214,22 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot read old history from the archive."
       - alert: TallyDBDiskNearlyFull
-        expr: tallydb_disk_free_bytes / tallydb_disk_size_bytes < 0.1
+        expr: tallydb_disk_room_ratio < 0.1
         for: 5m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left."
+      - alert: TallyDBDiskFull
+        expr: max_over_time(tallydb_disk_full[1m]) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has only its disk's reserve left."
+      - alert: TallyDBWritesRefusedForRoom
+        expr: sum by (job) (tallydb_disk_full_ranges) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} ranges refuse new writes, because their disks are full."
 
       - alert: TallyDBBackupOld
         expr: min by (job) (tallydb_backup_age_seconds) > 26 * 3600

@@ -1,4 +1,4 @@
-"""Every disk fills up under load, and then loses power. Once there is room again, nothing is lost. It needs root."""
+"""With no reserve, every disk fills under load, and loses power. Once there is room, nothing is lost. It needs root."""
 
 import os
 import random
@@ -9,7 +9,7 @@ from rig import Books, Rig
 
 ROUNDS = 4
 
-with Rig(3, mib=256) as rig:
+with Rig(3, mib=256, disk_reserve_mib=0) as rig:
     rig.found()
     books = Books(rig, padding=1000, pause=0)
     for _ in range(ROUNDS):

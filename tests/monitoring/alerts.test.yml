@@ -427,16 +427,34 @@ tests:
   - name: b has room
     interval: 1m
     input_series:
-      - {series: 'tallydb_disk_free_bytes{job="tallydb", instance="a"}', values: 5x10}
-      - {series: 'tallydb_disk_size_bytes{job="tallydb", instance="a"}', values: 100x10}
-      - {series: 'tallydb_disk_free_bytes{job="tallydb", instance="b"}', values: 50x10}
-      - {series: 'tallydb_disk_size_bytes{job="tallydb", instance="b"}', values: 100x10}
+      - {series: 'tallydb_disk_room_ratio{job="tallydb", instance="a"}', values: 0.05x10}
+      - {series: 'tallydb_disk_room_ratio{job="tallydb", instance="b"}', values: 0.5x10}
     alert_rule_test:
       - alertname: TallyDBDiskNearlyFull
         eval_time: 10m
         exp_alerts:
           - exp_labels: {severity: page, job: tallydb, instance: a}
             exp_annotations: {summary: "a has 5% of its disk left."}
+
+  - name: a's disk fills, and five minutes later b's
+    interval: 15s
+    input_series:
+      - {series: 'tallydb_disk_full{job="tallydb", instance="a"}', values: 0x3 1x40}
+      - {series: 'tallydb_disk_full{job="tallydb", instance="b"}', values: 0x23 1x20}
+      - {series: 'tallydb_disk_full_ranges{job="tallydb", instance="a"}', values: 0x44}
+      - {series: 'tallydb_disk_full_ranges{job="tallydb", instance="b"}', values: 0x23 7x20}
+    alert_rule_test:
+      - alertname: TallyDBDiskFull
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tallydb, instance: a}
+            exp_annotations: {summary: "a has only its disk's reserve left."}
+      - {alertname: TallyDBWritesRefusedForRoom, eval_time: 5m, exp_alerts: []}
+      - alertname: TallyDBWritesRefusedForRoom
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tallydb}
+            exp_annotations: {summary: "7 ranges refuse new writes, because their disks are full."}
 
   - name: no node hears t1, and only a has lost t2
     interval: 1m

@@ -116,13 +116,13 @@ replace_node() {
 }
 
 fill_disk() {
-    fallocate -l 150M db5/disk/ballast
+    local is_named="'$tallydb' status 2>&1 | grep 'The disk of node 5 is full'"
     refused dd if=/dev/zero of=db5/disk/filler bs=4k
-    await ended 5; tail -n 1 db5/node.log
-    start 5; await ended 5; tail -n 1 db5/node.log
-    rm db5/disk/ballast; start 5; await ready 5
-    refused test -e db5/disk/node/damaged-1
-    rm db5/disk/filler
+    await bash -c "$is_named"; await grep 'the disk is full' db5/node.log
+    end KILL node5; await bash -c "! $is_named"
+    start 5; await bash -c "$is_named"; refused "$tallydb" status
+    rm db5/disk/filler; await ready 5; await "$tallydb" status
+    refused ended 5; refused test -e db5/disk/node/damaged-1
 }
 
 lose_zone() {

@@ -113,7 +113,7 @@ enum Command {
         /// Add this once to every synced write. A long delay is a hung disk
         #[arg(long, default_value = "0s", value_parser = parse_duration)]
         delay: Duration,
-        /// Fail the next write for lack of space, which ends the node
+        /// Fail the next write, as if even the reserve had no space, which ends the node
         #[arg(long)]
         full: bool,
     },

@@ -17,7 +17,6 @@ mod lifecycle;
 mod lists;
 mod prefetch;
 mod relay;
-mod room;
 mod route_lookup;
 mod status;
 mod steps;
@@ -279,7 +278,12 @@ impl Node {
                 self.monitor.draining = true;
             }
             Input::Hazard(hazard) => self.monitor.hazard = hazard,
-            Input::Room(room) => self.take_room(room),
+            Input::Room(room) => {
+                self.room.measure(room, now.uptime);
+                self.room.publish(&mut self.host, &mut self.snapshots, &mut self.reporter);
+                self.engine.flush_bytes =
+                    self.config.limits.flush_bytes.min(self.room.flush_limit());
+            }
             Input::Stop => {
                 self.with_each(Replica::stop);
                 if let Some(clock) = self.monitor.believed() {

@@ -6,7 +6,14 @@
 
 use std::time::Duration;
 
-use tally_types::{Fullness, Room, Uptime};
+use tally_range::Host;
+use tally_types::{Fullness, RangeId, Room, Uptime, testhooks::reached};
+
+use crate::{
+    net::frame::SnapshotStep,
+    replicas::{snapshot::Snapshots, table::ReplicaTable},
+    reporter::Reporter,
+};
 
 /// What the smallest batch takes in the log's two copies.
 const LOG_BATCH_BYTES: u64 = 8 << 10;
@@ -33,6 +40,35 @@ impl RoomWatch {
             (self.full_since, self.flushed_at) = (None, None);
         }
         self.measured = Some(room);
+    }
+
+    /// Tells the replicas and the directory of a change. The snapshots that are arriving must not take the reserve.
+    pub fn publish(&self, host: &mut Host, snapshots: &mut Snapshots, reporter: &mut Reporter) {
+        let (old, new) = (host.stores.fullness, self.fullness());
+        if new > old {
+            reached("disk filled");
+            snapshots.receiver.drop_all();
+        }
+        if new != old {
+            (host.stores.fullness, host.stores.fullness_changed) = (new, host.uptime);
+            reporter.report_soon();
+        }
+    }
+
+    /// A full node takes a snapshot only of the directory, which is small, or of a range that cannot do without it.
+    pub fn takes(&self, offer: &SnapshotStep, replicas: &ReplicaTable, host: &Host) -> bool {
+        let (SnapshotStep::Offer(new, _)
+        | SnapshotStep::DamagedOffer(new, _)
+        | SnapshotStep::Rescue(new, ..)) = offer
+        else {
+            return true;
+        };
+        match self.fullness() {
+            Fullness::Roomy => true,
+            _ if new.id == RangeId::DIRECTORY => true,
+            Fullness::Full => replicas.replica(new.id).is_some_and(|it| !it.is_excused(host)),
+            Fullness::Scarce => false,
+        }
     }
 
     pub fn measured(&self) -> Option<Room> {

@@ -100,6 +100,7 @@ impl Host {
                 log,
                 log_pressure: LogPressure::Low,
                 fullness: Fullness::Roomy,
+                fullness_changed: Uptime::ZERO,
                 sync_time: Duration::ZERO,
                 written: 0,
                 flushed: 0,
@@ -225,6 +226,8 @@ pub struct Stores {
     pub log_pressure: LogPressure,
     /// How short of room the node's disk is.
     pub fullness: Fullness,
+    /// When that last changed.
+    pub fullness_changed: Uptime,
     /// About the longest that a sync of the log has lately taken.
     pub sync_time: Duration,
     /// The last engine batch that queries can see.

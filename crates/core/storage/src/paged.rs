@@ -298,6 +298,11 @@ impl PagedEngine {
         self.save(&mut durable, (layout, states))
     }
 
+    /// Frees the space of what a compaction that failed had written.
+    pub fn remove_unused(&self) -> Result<()> {
+        self.tables.remove_unused()
+    }
+
     /// How many pinned views and staging areas there are, so that tests can find leaks.
     pub fn open_handles(&self) -> usize {
         let pinned = self.pinned.lock().len();

@@ -7,11 +7,11 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, CallId, ClusterFormat, Committed, Contents, Decision, DirectoryRequest, Follow,
-    Followed, Head, History, Interval, Key, NodeId, NodeStatus, Obstacle, Op, Overload, Position,
-    RangeStatus, RankedOp, Record, Refusal, Report, ReportResponse, Reshape, Restore, Route, Row,
-    Span, Timestamp, Transaction, Value, Version, Vote, is_collected, is_index, limits::ITEM_BYTES,
-    testhooks::reached,
+    ArchiveFault, Attempt, CallId, ClusterFormat, Committed, Contents, Decision, Denial,
+    DirectoryRequest, Follow, Followed, Head, History, Interval, Key, NodeId, NodeStatus, Obstacle,
+    Op, Overload, Position, RangeStatus, RankedOp, Record, Refusal, Report, ReportResponse,
+    Reshape, Restore, Route, Row, Span, Timestamp, Transaction, Value, Version, Vote, is_collected,
+    is_index, limits::ITEM_BYTES, testhooks::reached,
 };
 
 /// A request, numbered by its sender.
@@ -582,78 +582,6 @@ pub enum Rejection {
     Contended,
     /// The books have only a part of an export, and clients are shut out until they have all of it.
     Importing,
-}
-
-/// Why the archive was of no use. The log of the node that found out has the details.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum ArchiveFault {
-    /// The object store refused, or was too slow.
-    #[error("this needs history that is in the archive, which cannot be reached")]
-    Unreachable,
-    /// A file is missing, or is not what was written.
-    #[error("this needs history that is in the archive, where a file is missing or damaged")]
-    Damaged,
-    /// The node was started without the archive's URL.
-    #[error("this needs history that is in the archive, and the node has no archive configured")]
-    Unconfigured,
-    /// The store answers, but the node has too much waiting for it. A user is told `overloaded`.
-    #[error("too many reads are waiting for the archive")]
-    Busy,
-}
-
-/// What is wrong with a caller's token.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Denial {
-    /// It is missing, wrong, expired or revoked.
-    #[error("the token is missing, wrong, expired or revoked")]
-    Unauthenticated,
-    /// Its role may not do this.
-    #[error("the token's role does not allow this")]
-    Forbidden,
-}
-
-/// Why a request failed for good, after whatever retries its deadline allowed.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Failure {
-    /// It changed nothing, and never will.
-    #[error("no leaseholder could serve the request before its deadline")]
-    Unavailable,
-    /// It changed nothing, and never will.
-    #[error("clock uncertainty is beyond its limit, or clocks disagree")]
-    ClockUncertain,
-    /// It changed nothing, and never will.
-    #[error("the cluster is overloaded")]
-    Overloaded,
-    /// It changed nothing, and never will.
-    #[error("the cluster's disks are full")]
-    DiskFull,
-    /// It changed nothing, and never will.
-    #[error("{0}")]
-    Invalid(String),
-    /// It changed nothing, and never will.
-    #[error("the timestamp is too far in the future")]
-    TooFarAhead,
-    /// It changed nothing, and never will.
-    #[error(transparent)]
-    Denied(Denial),
-    /// It changed nothing, and never will.
-    #[error(transparent)]
-    Archive(ArchiveFault),
-    /// It changed nothing, and never will.
-    #[error("another cluster has taken over these addresses")]
-    OtherCluster,
-    /// It changed nothing, and never will.
-    #[error("an import into the books is unfinished")]
-    Importing,
-    /// It may have taken effect, or may yet. Send it again unchanged.
-    #[error("the outcome is unknown; send the request again unchanged")]
-    OutcomeUnknown,
-}
-
-impl From<Overload> for Failure {
-    fn from(reason: Overload) -> Self {
-        if reason == Overload::DiskFull { Self::DiskFull } else { Self::Overloaded }
-    }
 }
 
 #[cfg(test)]

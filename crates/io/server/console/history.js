@@ -141,6 +141,7 @@ function condition({ report, down, leaving, replicas }, now) {
   if (down) return is(down, "bad", `stopped serving: ${down}`);
   // Each end of this difference is off by up to its clock's ε.
   if (!report || now - report.at > SILENT_AFTER + report.epsilon) return is("silent", "bad", "fell silent");
+  if (report.full) return is("full disk", "bad", "filled its disk, but for the reserve");
   if (report.stalled) return is("stalled", "bad", `saw range ${report.stalled} stop committing`);
   if (report.stuck_merge) return is("stuck merge", "bad", `found range ${report.stuck_merge} stuck in a merge`);
   if (report.broken_links?.length) {

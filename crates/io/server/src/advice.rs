@@ -176,6 +176,11 @@ fn disk_trouble(node: &NodeStatus) -> Option<String> {
             "Node {id}'s disk has left a read or a write unfinished for seconds."
         ));
     }
+    if health.room.is_some_and(|room| room.is_full()) {
+        return Some(format!(
+            "The disk of node {id} is full. It takes no new writes until you make room."
+        ));
+    }
     let range = health.damaged?;
     Some(format!("Node {id}'s replica of range {range} is damaged, and awaits a peer's copy."))
 }

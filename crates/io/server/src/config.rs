@@ -128,6 +128,11 @@ pub struct Config {
     /// The disk that their sorts and groups may spill to together, in MiB, under the data directory.
     #[arg(long, env = "TALLYDB_SQL_SPILL_MIB", default_value_t = 8192)]
     pub sql_spill_mib: u64,
+    /// The disk that the node holds in reserve, in MiB, on each volume of its store. With only that left it takes no
+    /// new writes, and goes on serving. With 0, it stops when its disk fills [default: 16 and half the store's size, up
+    /// to 512 and an eighth of the volume].
+    #[arg(long, env = "TALLYDB_DISK_RESERVE_MIB")]
+    pub disk_reserve_mib: Option<u32>,
     /// The processor cores to size thread pools for [default: all].
     #[arg(long, env = "TALLYDB_CORES")]
     pub cores: Option<u16>,

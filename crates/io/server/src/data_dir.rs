@@ -15,6 +15,7 @@
 //! | `decommissioned*.copy`, `drains.copy` | The same, in case those are damaged. |
 //! | `token-path` | Where the last process kept its [boot token](crate::boot_token). |
 //! | `replaced` | Another process has taken this node's id, so the node does not start. |
+//! | `reserve` | Space that is held for [a full disk](crate::room). |
 //! | `store/` | The log and the engine. |
 //! | `store/seal` | The copy guard. |
 //! | `store/founded`, `draft/` | What `init` was asked for, and where it works. See `data_dir/draft.rs`. |
@@ -57,6 +58,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
+use tally_system::reserve::{Need, RESERVE};
 use tally_types::{FIRST_ACTIVE_FORMAT, FORMATS, Formats, NodeFormat, STORED_FORMATS};
 
 pub(crate) use self::{draft::Draft, notes::recall};
@@ -162,7 +164,9 @@ impl DataDir {
         if *is_cleared {
             return Ok(());
         }
-        self.write_with(COPY_GUARD, |file| Ok(format!("{}{seal}", fingerprint(file)?)))
+        self.write_with(COPY_GUARD, Need::Optional, |file| {
+            Ok(format!("{}{seal}", fingerprint(file)?))
+        })
     }
 
     /// Has the next process take the store for a copy, whatever this one does from now on.
@@ -295,21 +299,24 @@ impl DataDir {
 
     /// Replaces a file, durably and all at once.
     fn write(&self, name: &str, text: &str) -> io::Result<()> {
-        self.write_with(name, |_| Ok(text.into()))
+        self.write_with(name, Need::Vital, |_| Ok(text.into()))
     }
 
     fn write_with(
         &self,
         name: &str,
-        text: impl FnOnce(&File) -> io::Result<String>,
+        need: Need,
+        text: impl Fn(&File) -> io::Result<String>,
     ) -> io::Result<()> {
         let path = self.path.join(name);
-        let temporary = path.with_extension("new");
-        let mut file = File::create(&temporary)?;
-        file.write_all(text(&file)?.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(temporary, &path)?;
-        File::open(path.parent().expect("it lies in the data directory"))?.sync_all()
+        let (temporary, folder) = (path.with_extension("new"), path.parent().unwrap_or(&self.path));
+        RESERVE.write((folder, 0), need, || {
+            let mut file = File::create(&temporary)?;
+            file.write_all(text(&file)?.as_bytes())?;
+            file.sync_all()?;
+            fs::rename(&temporary, &path)?;
+            File::open(folder)?.sync_all()
+        })
     }
 }
 

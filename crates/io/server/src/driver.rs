@@ -264,6 +264,7 @@ impl Driver {
         let seal = Seal { synced: node.synced_count(), address: Some(self.address()) };
         let seal = copy_guard::keep_renewing(&self.dir, seal);
         self.peers.join(node.cluster());
+        crate::room::keep_reserve(&self.config, self.inbox.clone());
         tracing::info!("recovered");
         let (cores, records) = (self.config.member().cores.into(), store.engine().record_filter());
         node.set_executor(Box::new(TenureThreads::new(cores, records, &self.inbox)));

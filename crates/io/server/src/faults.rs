@@ -64,7 +64,7 @@ pub struct DiskFaults {
     /// syncs. A long delay is a hung disk; shortening it releases the writes that wait.
     #[serde(with = "humantime_serde")]
     pub delay: Duration,
-    /// The next write fails for lack of space, which ends the process.
+    /// The next write fails, as if even the reserve had no space, which ends the process.
     pub full: bool,
 }
 

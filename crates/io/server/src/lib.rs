@@ -88,6 +88,7 @@ pub mod proto;
 pub mod recover;
 mod replaced;
 mod request_context;
+mod room;
 mod sent;
 mod server;
 mod session_threads;

@@ -11,7 +11,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tally_node::Status;
 use tally_system::stderr;
-use tally_types::OverloadCounts;
+use tally_types::{Fullness, OverloadCounts};
 use tracing_subscriber::EnvFilter;
 
 use crate::{advice, inbox::Inbox, overloads};
@@ -92,6 +92,14 @@ fn log_changes(before: &Status, now: &Status) {
     let Status { fit, leases, replicas, leaderless, .. } = *now;
     if fit != before.fit {
         tracing::info!(fit, "fitness for leases changed");
+    }
+    if now.fullness != before.fullness {
+        let left_mib = now.room.map(|room| room.free >> 20);
+        match now.fullness {
+            Fullness::Roomy => tracing::info!(left_mib, "the disk has room again"),
+            Fullness::Full => tracing::error!(left_mib, "the disk is full, but for the reserve"),
+            Fullness::Scarce => tracing::error!(left_mib, "the disk's reserve is nearly gone"),
+        }
     }
     if now.suitability != before.suitability {
         tracing::info!(

@@ -19,7 +19,7 @@ use prometheus::{HistogramOpts, HistogramVec, IntCounterVec, Opts, local::LocalH
 use tally_client::Error;
 use tally_node::Status;
 use tally_security::Identity;
-use tally_types::{Histogram, Now, PeerTiming, Stage, Timestamp};
+use tally_types::{Fullness, Histogram, Now, PeerTiming, Stage, Timestamp};
 
 use self::{page::Page, space::SpaceWatch};
 use crate::{
@@ -321,6 +321,16 @@ fn disk(page: &mut Page, status: &Status) {
     page.histogram("log_write_seconds", "Writes to the log, with any sync.", &status.timings.log);
     page.gauge("log_stall_seconds", "The age of the oldest unfinished one.", stalled);
     page.gauge("engine_backlog_bytes", "Applied, and waiting for the engine.", backlog);
+    let (is_full, ranges) = (status.fullness != Fullness::Roomy, status.full_ranges as f64);
+    page.gauge("disk_full", "Whether it has only its reserve left.", f64::from(u8::from(is_full)));
+    page.gauge("disk_full_ranges", "Those that it leads, and that refuse new writes.", ranges);
+    if let Some(room) = status.room {
+        let share = room.spare() as f64 / room.capacity as f64;
+        page.gauge("disk_room_ratio", "What its fullest volume has besides the reserve.", share);
+        page.gauge("disk_reserve_bytes", "The size of that reserve.", room.reserve as f64);
+        let left = room.free.min(room.reserve) as f64;
+        page.gauge("disk_reserve_left_bytes", "What is left of it.", left);
+    }
 }
 
 fn archive(page: &mut Page, Status { archive_lag, unnamed_files, counters, .. }: &Status) {

@@ -61,6 +61,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     config.validate_to_serve()?;
     process::end_on_panic();
     open_files::raise_limit()?;
+    crate::room::find_reserve(&config.data_dir);
     let dir = Arc::new(DataDir::open(&config.data_dir, &config.cluster, config.id)?);
     let boot_token = TokenFile::open(&config, &dir)?;
     ensure!(!dir.is_replaced()?, IdInUse);

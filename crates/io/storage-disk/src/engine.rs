@@ -1,7 +1,9 @@
 //! The engine on disk: a [`PagedEngine`] with its blocks in RocksDB ([`rocks`]), a thread that
 //! compacts it, and another that flushes it when its write buffer is full. [`shredder`] frees the
 //! space of deleted files, and [`spares`] keeps second copies of what a start must read.
+//! [`reopening`] gets RocksDB through a full disk.
 
+mod reopening;
 mod rocks;
 mod shredder;
 mod spares;
@@ -20,6 +22,7 @@ use parking_lot::Mutex;
 use tally_storage::{
     Answer, Archive, Engine, Error, Options, PagedEngine, Query, RecordFilter, Result, Write,
 };
+use tally_system::reserve::is_no_space;
 use tally_types::{Key, Position, RangeId};
 
 use self::{rocks::RocksStore, shredder::Shredder};
@@ -65,10 +68,14 @@ impl DiskEngine {
 
         let compacted = Arc::clone(&engine);
         let compactor = Background::start("tally-compact", move || {
-            while let Some(compaction) = compacted.compact()? {
-                compacted.commit(compaction)?;
+            loop {
+                match reopening::optionally(|| compacted.compact()) {
+                    Ok(Some(compaction)) => compacted.commit(compaction)?,
+                    // It is tried again after the next flush.
+                    Err(error) if is_no_space(&error) => return compacted.remove_unused(),
+                    ended => return ended.map(drop),
+                }
             }
-            Ok(())
         })?;
         let (flushed, wake_compactor) = (Arc::clone(&engine), compactor.waker());
         let flusher = Background::start("tally-flush", move || {

@@ -5,11 +5,13 @@
 //! - [`address`] checks the form of an address before it is needed.
 //! - [`open_files`] divides the limit on open files, so that clients cannot take the store's.
 //! - [`cgroup`] tells how much memory the process may take before the kernel ends it.
+//! - [`reserve`] holds some of the disk, since another program may fill it.
 //!
-//! Left out: disks and clocks, which have crates of their own.
+//! Left out: the store's files and clocks, which have crates of their own.
 
 pub mod address;
 pub mod cgroup;
 pub mod open_files;
+pub mod reserve;
 pub mod resolver;
 pub mod stderr;

@@ -3,6 +3,7 @@
 use tally_client::{AccountId, Change, Error, Leg, NewAccount, Status, Transfer, TransferId};
 use tally_sim::{BANK, Layout, Scene, ms};
 use tally_types::{NodeId, RangeId};
+use tally_workload::recorder::AccountOp;
 
 const ALICE: u64 = 10;
 const BOB: u64 = 20;
@@ -45,9 +46,9 @@ fn applied(scene: &Scene, node: u16, range: RangeId) -> u64 {
 }
 
 fn change(scene: &mut Scene, id: &str, change: Change) -> Result<Status, Error> {
-    let (client, id) = (scene.client.raw.clone(), TransferId::new(id).unwrap());
-    let changed = async move { client.change_account(AccountId(BOB), &id, change).await };
-    Ok(scene.finish(changed)?.unwrap().status)
+    let change = AccountOp::Change(AccountId(BOB), TransferId::new(id).unwrap(), change);
+    let client = scene.client.clone();
+    Ok(scene.finish(async move { client.run_account_op(&change).await })?.unwrap().status)
 }
 
 #[test]
@@ -194,6 +195,7 @@ fn a_range_that_moves_to_nodes_with_room_takes_writes_and_the_rest_do_not() {
     for (from, to) in [(2, 5), (1, 4)] {
         scene.ask(async move |it| it.raw.move_replica(range, NodeId(from), NodeId(to)).await);
     }
+    scene.run_for(ms(300));
     let other = AccountId(ALICE + 1);
     scene.ask(async move |client| client.open(NewAccount::new(other)).await);
     scene.pay(ALICE, other.0, 1).result.unwrap();

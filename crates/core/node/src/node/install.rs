@@ -80,7 +80,7 @@ impl Node {
             }
             _ => false,
         };
-        let is_wanted = is_wanted && self.has_room_for_snapshot(&step);
+        let is_wanted = is_wanted && self.room.takes(&step, &self.replicas, &self.host);
         // A node with no replicas syncs nothing, and would not find out that its disk hangs.
         self.host.out.log.sync |= is_wanted;
         let (snapshots, context) = &mut self.snapshots_and_context();

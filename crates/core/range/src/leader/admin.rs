@@ -26,6 +26,9 @@ const MAX_ADMIN_REQUESTS: usize = 1024;
 const DAMAGED_TURN: Duration = Duration::from_secs(10);
 /// A turn ends this soon once the tenure waits for something that it cannot read.
 const FAILED_LOAD_TIMEOUT: Duration = Duration::from_secs(1);
+/// A full node keeps its leases this long, by when it has heard of the disks that filled with its own. A transfer
+/// to one of those would gain nothing, and leave the commits that it interrupts in doubt.
+const SHED_WHEN_FULL_FOR: Duration = Duration::from_millis(400);
 
 impl Leader {
     pub fn take_admin_request(&mut self, request: AdminRequest, ctx: &mut LeaderContext) {
@@ -134,6 +137,7 @@ impl Leader {
         } else if must_leave && let Some(successor) = self.planner(ctx).successor() {
             RangeChange::LeaseTransfer(successor)
         } else if !ctx.host.has_room()
+            && now - ctx.host.stores.fullness_changed > SHED_WHEN_FULL_FOR
             && let Some(successor) = self.planner(ctx).successor_with_room()
         {
             reached("lease left a full disk");

@@ -34,13 +34,15 @@ pub(crate) struct RoomVerdict {
     pub is_in_force: bool,
 }
 
+type Test<'a> = &'a dyn Fn(NodeId) -> bool;
+
 /// The rest of what a verdict rests on.
 struct Circumstances<'a> {
     leader: Member,
     committed: u64,
     is_log_small: bool,
     /// Whether the members that pass a test could commit by themselves.
-    can_commit: &'a dyn Fn(&dyn Fn(NodeId) -> bool) -> bool,
+    can_commit: &'a dyn Fn(Test) -> bool,
 }
 
 impl RoomVerdict {
@@ -117,7 +119,7 @@ impl Leader {
             }
         };
         let members = SmallVec::<[_; 8]>::from_iter(descriptor.members().filter_map(member));
-        let can_commit = |test: &dyn Fn(NodeId) -> bool| {
+        let can_commit = |test: Test| {
             let suffices = |voters: &[NodeId]| {
                 let passing = || voters.iter().copied().filter(|voter| test(*voter));
                 passing().count() > voters.len() / 2
@@ -151,8 +153,7 @@ mod tests {
             Some(Member { id: NodeId(place as u16), fullness, reached })
         };
         let members = Vec::from_iter(members.chars().enumerate().filter_map(member));
-        let can_commit =
-            &|test: &dyn Fn(NodeId) -> bool| (0..5).filter(|id| test(NodeId(*id))).count() >= 3;
+        let can_commit = &|test: Test| (0..5).filter(|id| test(NodeId(*id))).count() >= 3;
         let range = Circumstances { leader: members[0], committed: 9000, is_log_small, can_commit };
         let verdict = RoomVerdict::of(&members, &range);
         let mark = |id| if verdict.excuses(NodeId(id)) { 'x' } else { '.' };

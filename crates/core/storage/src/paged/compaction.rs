@@ -70,6 +70,12 @@ impl Task {
     fn merge(inputs: impl IntoIterator<Item = Input>) -> Self {
         Self { inputs: inputs.into_iter().collect(), merges: true, seals: false }
     }
+
+    /// The size of the runs that it merges, each counted once and whole.
+    fn merged_bytes(&self) -> u64 {
+        let runs = self.inputs.iter().filter(|_| self.merges).flat_map(|input| &input.runs);
+        BTreeMap::from_iter(runs.map(|run| (run.id(), run.bytes()))).values().sum()
+    }
 }
 
 /// Work that has been done in the store, and is still to take effect.
@@ -104,7 +110,9 @@ impl Compaction {
 
     /// Does the most pressing other work, if any is due.
     pub(super) fn run(layout: &Layout, tables: &Arc<Tables>) -> Result<Option<Self>> {
-        let Some(tasks) = plan(layout, &tables.options) else { return Ok(None) };
+        let Some(tasks) = plan(layout, &tables.options, tables.store.room()) else {
+            return Ok(None);
+        };
         let (mut table, mut written) = (tables.create(), Vec::new());
         for task in tasks {
             let kind = task.inputs[0].runs[0].summary.kind;
@@ -229,14 +237,16 @@ impl<'a> Usage<'a> {
     }
 }
 
-fn plan(layout: &Layout, options: &Options) -> Option<Vec<Task>> {
+/// The most pressing work that would write no more than there is `room` for.
+fn plan(layout: &Layout, options: &Options, room: u64) -> Option<Vec<Task>> {
+    let fits = |task: &Task| task.merged_bytes() <= room;
     let open = layout.partitions().iter().filter(|it| !it.open_epoch().is_empty());
     let (collected, lasting): (Vec<_>, Vec<_>) = open.partition(|it| it.is_collected());
-    let task = seal(&lasting, options)
-        .or_else(|| purge(&collected, options))
-        .or_else(|| merge_tier(&lasting, options))
-        .or_else(|| merge_tier(&collected, options));
-    task.map(|task| vec![task]).or_else(|| reclaim(layout, options))
+    let task = (seal(&lasting, options).filter(fits))
+        .or_else(|| purge(&collected, options).filter(fits))
+        .or_else(|| merge_tier(&lasting, options).filter(fits))
+        .or_else(|| merge_tier(&collected, options).filter(fits));
+    task.map(|task| vec![task]).or_else(|| reclaim(layout, options, room))
 }
 
 fn seal(partitions: &[&Partition], options: &Options) -> Option<Task> {
@@ -300,12 +310,12 @@ fn merge_tier(partitions: &[&Partition], options: &Options) -> Option<Task> {
 }
 
 /// Copies what is still used of one table, run by run.
-fn reclaim(layout: &Layout, options: &Options) -> Option<Vec<Task>> {
+fn reclaim(layout: &Layout, options: &Options, room: u64) -> Option<Vec<Task>> {
     let usage = Usage::of(layout.partitions(), |partition| &partition.runs);
     let runs: Vec<_> = usage.0.into_values().collect();
     let wasteful = runs.chunk_by(|a, b| a.0.table.id() == b.0.table.id()).find(|runs| {
         let (all, used) = (runs[0].0.table.bytes, runs.iter().map(|it| it.1).sum::<u64>());
-        all - used >= options.slack_bytes.max(all / 3)
+        all - used >= options.slack_bytes.max(all / 3) && used <= room
     })?;
     reached("table reclaimed");
     let task = |(run, _): &(&Arc<Run>, u64)| {

@@ -43,6 +43,11 @@ pub trait BlockStore: Send + Sync {
 
     /// The manifest, unless none was ever saved.
     fn manifest(&self) -> Result<Option<Bytes>>;
+
+    /// How many bytes the disk can spare for a compaction.
+    fn room(&self) -> u64 {
+        u64::MAX
+    }
 }
 
 /// Why a block is read, which tells whether it is worth a place in a cache.

@@ -63,6 +63,11 @@ pub trait Folder: Send + Sync {
     /// Writes the same whole blocks to all the files at once, and makes them durable. Until it returns, a
     /// power cut may leave any sector of any of the files old or new.
     fn write(&self, files: &[Self::File], bytes: &[u8], offset: u64) -> Result<()>;
+
+    /// How many bytes the disk can spare for files that are not needed yet.
+    fn room(&self) -> u64 {
+        u64::MAX
+    }
 }
 
 /// An open file of a [`Folder`].

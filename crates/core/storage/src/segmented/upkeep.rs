@@ -81,9 +81,10 @@ impl<F: Folder> SegmentedLog<F> {
         let mut bytes: usize = files.map(|file| file.sectors * SECTOR).sum();
         let mut free_bytes: usize = free.iter().map(|file| file.sectors * SECTOR).sum();
         let largest = self.options.max_file_bytes;
+        let kept = if self.folder.room() == 0 { 0 } else { KEPT_FILES };
         free.sort_by_key(|file| usize::MAX - file.sectors);
         while let Some(file) = free.pop_if(|smallest| {
-            bytes > KEPT_FILES * largest
+            bytes > kept * largest
                 && free_bytes - smallest.sectors * SECTOR >= SPARE_FILES * largest
         }) {
             (bytes, free_bytes) =
@@ -110,6 +111,10 @@ impl<F: Folder> SegmentedLog<F> {
         let wasted = sum(&bytes).saturating_sub(sum(&|usage| usage.live_bytes) * 3 / 2);
         let live_share = |usage: &Usage| 1024 * usage.live_bytes / bytes(usage);
         let sparsest = closed.clone().min_by_key(|usage| live_share(usage))?;
+        // On a full disk the engine may be unable to flush, and the log must go on in the files that it has.
+        if self.folder.room() == 0 && sparsest.live_bytes < self.options.min_file_bytes / 2 {
+            return Some(sparsest.segment.file.number);
+        }
         let allowed = if live_share(sparsest) < 128 { CHEAPLY_WASTED_FILES } else { WASTED_FILES };
         (wasted > allowed * self.options.max_file_bytes).then_some(sparsest.segment.file.number)
     }
@@ -157,7 +162,7 @@ impl<F: Folder> SegmentedLog<F> {
         if entries.is_empty() { Ok(()) } else { self.write_batch(&mut writer, &mut entries) }
     }
 
-    /// Makes one more free file, unless there are enough. They grow with what the log holds.
+    /// Makes one more free file, unless there are enough. They grow with what the log holds, if the disk has room.
     fn add_spare_file(&self) -> Result<bool> {
         let mut writer = self.writer.lock();
         writer.check()?;
@@ -165,10 +170,12 @@ impl<F: Folder> SegmentedLog<F> {
         let ends = self.index.lock().listing().into_iter().filter_map(|segment| segment.end);
         let written = ends.sum::<usize>() * SECTOR + writer.head_bytes();
         let free: usize = writer.manifest.free.iter().map(|file| file.sectors * SECTOR).sum();
-        if free >= written.clamp(smallest, SPARE_FILES * largest) {
+        let has_room = self.folder.room() >= 2 * written.min(largest) as u64;
+        let wanted = if has_room { written } else { smallest };
+        if free >= wanted.clamp(smallest, SPARE_FILES * largest) {
             return Ok(false);
         }
-        let file = writer.new_file(written.clamp(smallest, largest));
+        let file = writer.new_file(wanted.clamp(smallest, largest));
         drop(writer);
         fill(&self.folder, file)?;
         self.writer.lock().manifest.free.push(file);

@@ -370,6 +370,13 @@ async function stageOverviews(page) {
   };
 }
 
+visit("a node whose disk is full is named", async ({ page, see }) => {
+  const show = await stageOverviews(page);
+  await show(({ nodes }) => Object.assign(nodes[2].report, { full: true, fit: false }));
+  await see("#health", "1 of 25 nodes: full disk");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 visit("what the user points at stays in its place, and up to date", async ({ page, see }) => {
   const show = await stageOverviews(page);
   const loads = (...all) => ({ nodes, ranges }) => {

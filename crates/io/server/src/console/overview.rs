@@ -51,6 +51,8 @@ pub struct Node {
 struct Report {
     at: f64,
     fit: bool,
+    /// Its disk has only the reserve left.
+    full: bool,
     suitability: Suitability,
     /// A range of the node's that is not committing.
     stalled: Option<RangeId>,
@@ -144,11 +146,14 @@ fn down(node: &NodeStatus) -> Option<&'static str> {
 }
 
 fn report(
-    Health { epsilon, fit, suitability, stalled, stuck_merge, broken_links, activity, .. }: Health,
+    Health {
+        epsilon, fit, suitability, stalled, stuck_merge, broken_links, activity, room, ..
+    }: Health,
 ) -> Report {
     Report {
         at: millis(activity.at - Timestamp::ZERO),
         fit,
+        full: room.is_some_and(|room| room.is_full()),
         suitability,
         stalled,
         stuck_merge,

@@ -1,17 +1,11 @@
 //! How full the disk is. A thread of its own looks, so that a hung disk cannot hang a scrape.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-    sync::Arc,
-    thread,
-    time::Duration,
-};
+use std::{path::PathBuf, sync::Arc, thread, time::Duration};
 
 use parking_lot::Mutex;
 
 use super::page::Page;
-use crate::process;
+use crate::{process, room::bytes_under};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -46,15 +40,10 @@ impl SpaceWatch {
         let Some(Space { size, free, data }) = *self.0.lock() else { return };
         page.gauge("disk_size_bytes", "The size of the data directory's volume.", size as f64);
         page.gauge("disk_free_bytes", "What is left of it.", free as f64);
-        page.gauge("disk_data_bytes", "The files in the data directory.", data as f64);
+        page.gauge(
+            "disk_data_bytes",
+            "The files in the data directory, but for the reserve.",
+            data as f64,
+        );
     }
-}
-
-/// Files come and go during the walk, and those that have gone count for nothing.
-fn bytes_under(dir: &Path) -> u64 {
-    let size = |entry: fs::DirEntry| match entry.metadata() {
-        Ok(found) if found.is_dir() => bytes_under(&entry.path()),
-        found => found.map_or(0, |file| file.len()),
-    };
-    fs::read_dir(dir).into_iter().flatten().flatten().map(size).sum()
 }

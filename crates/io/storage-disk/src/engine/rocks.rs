@@ -16,12 +16,24 @@ use rocksdb::{
     ErrorKind, FlushOptions, LogLevel, Options, ReadOptions, WriteOptions, properties,
 };
 use tally_storage::{Access, BlockStore, Error, Result};
-use tally_system::open_files::Share;
+use tally_system::{
+    open_files::Share,
+    reserve::{RESERVE, is_no_space},
+};
 
-use super::spares::Spares;
-use crate::{format, io_error, sync_marker::SyncMarker};
+use super::{
+    reopening::{Mode, Reopening},
+    spares::Spares,
+};
+use crate::{
+    format, io_error,
+    sync_marker::{self, SyncMarker},
+};
 
 const BLOCKS: &str = "blocks";
+const MANIFESTS: &str = DEFAULT_COLUMN_FAMILY_NAME;
+/// More than a block's key, checksum and index entry take in a file.
+const BYTES_PER_BLOCK: usize = 96;
 
 /// Files are written at no more than this many bytes a second.
 /// Left to go as fast as they can, they starve the log for seconds.
@@ -36,21 +48,64 @@ const OPEN_FILE_BYTES: usize = 12 << 10;
 const MIN_OPEN_FILES: usize = 128;
 
 pub struct RocksStore {
-    db: DB,
-    /// RocksDB was opened without its checks, because a table file is lost.
-    lacks_files: bool,
+    db: Reopening<Database>,
     /// Held during an append, and false once the store is closing.
     is_open: Mutex<bool>,
     /// The count of manifests, which the marker has too. RocksDB takes damage to its own manifest
     /// for a torn write, and silently goes back to an earlier state.
     saved: Mutex<(u64, SyncMarker)>,
     spares: Mutex<Spares>,
+    /// Tables that there was no room to remove, since even that is logged. The next removal tries again.
+    unremoved: Mutex<Vec<u64>>,
+}
+
+/// RocksDB, as it was opened once.
+struct Database {
+    db: DB,
+    /// It was opened without its checks, because a table file is lost.
+    lacks_files: bool,
+    /// The count of manifests then.
+    saved: u64,
 }
 
 impl RocksStore {
     /// No append may be larger than about `append_bytes`.
     pub fn open(dir: &Path, cache_bytes: usize, append_bytes: usize) -> Result<Self> {
         let mut spares = Spares::repair(dir).map_err(io_error)?;
+        let (marker, _) = SyncMarker::open(dir)?;
+        let db = Reopening::new(dir, move |dir, mode| {
+            Database::open(dir, mode, cache_bytes, append_bytes)
+        })?;
+        let saved = db.read(|opened| {
+            spares.update(&opened.db);
+            Ok(opened.saved)
+        })?;
+        let (saved, spares) = (Mutex::new((saved, marker)), Mutex::new(spares));
+        Ok(Self { db, is_open: Mutex::new(true), saved, spares, unremoved: Mutex::default() })
+    }
+
+    /// Makes appends fail, so that a compaction under way ends soon.
+    pub fn close(&self) {
+        *self.is_open.lock() = false;
+    }
+
+    fn delete_files<K: AsRef<[u8]>>(
+        &self,
+        opened: &Database,
+        family: &str,
+        first: K,
+        last: K,
+    ) -> Result<()> {
+        let family = opened.family(family);
+        opened.move_down(family, &first, &last);
+        opened.db.delete_file_in_range_cf(family, first, last).map_err(engine_error)?;
+        self.spares.lock().update(&opened.db);
+        Ok(())
+    }
+}
+
+impl Database {
+    fn open(dir: &Path, mode: Mode, cache_bytes: usize, append_bytes: usize) -> Result<Self> {
         // RocksDB would start afresh if it had lost the file that names its manifest.
         let fresh = !format::holds(dir, |name| name.ends_with(".sst"))?;
         let mut options = database_options()?;
@@ -64,10 +119,13 @@ impl RocksStore {
                 ColumnFamilyDescriptor::new(BLOCKS, block_options(cache_bytes, append_bytes)),
             ]
         };
-        let open = |options: &Options| DB::open_cf_descriptors(options, dir, families());
-        let (marker, marked) = SyncMarker::open(dir)?;
+        let open_for = |mode, options: &Options| match mode {
+            Mode::Write => DB::open_cf_descriptors(options, dir, families()),
+            Mode::Read => DB::open_cf_descriptors_read_only(options, dir, families(), false),
+        };
+        let open = |options: &Options| open_for(mode, options);
         // The log knows the engine's last flush too.
-        let marked = marked.map_or(0, |marked| marked.count);
+        let marked = sync_marker::read(dir)?.map_or(0, |marked| marked.count);
         // One failed read does not show that a file is lost.
         let checked = open(&options).or_else(|_| open(&options));
         let (db, lacks_files) = match checked.map_err(engine_error) {
@@ -77,30 +135,18 @@ impl RocksStore {
                 options.set_paranoid_checks(false);
                 // A manifest that ends early names missing files too, and opening it for writing
                 // would delete all the newer ones.
-                let reader = DB::open_cf_descriptors_read_only(&options, dir, families(), false);
+                let reader = open_for(Mode::Read, &options);
                 count_manifests(&reader.map_err(engine_error)?, marked)?;
                 tracing::warn!(%error, "the engine has lost a table file");
                 (open(&options).map_err(engine_error)?, true)
             }
             opened => (opened?, false),
         };
-        let saved = count_manifests(&db, marked)?;
-        spares.update(&db);
-        let (saved, spares) = (Mutex::new((saved, marker)), Mutex::new(spares));
-        Ok(Self { db, lacks_files, is_open: Mutex::new(true), saved, spares })
+        Ok(Self { saved: count_manifests(&db, marked)?, db, lacks_files })
     }
 
-    /// Makes appends fail, so that a compaction under way ends soon.
-    pub fn close(&self) {
-        *self.is_open.lock() = false;
-    }
-
-    fn blocks(&self) -> &ColumnFamily {
-        self.db.cf_handle(BLOCKS).expect("it was opened")
-    }
-
-    fn manifests(&self) -> &ColumnFamily {
-        self.db.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("it was opened")
+    fn family(&self, name: &str) -> &ColumnFamily {
+        self.db.cf_handle(name).expect("it was opened")
     }
 
     fn flush(&self, family: &ColumnFamily) -> Result<()> {
@@ -111,7 +157,7 @@ impl RocksStore {
             self.db.flush_cf_opt(family, &options).map_err(engine_error)?;
             let has =
                 |of, name| self.db.property_int_value_cf(of, name).is_ok_and(|it| it > Some(0));
-            let has_failed = || has(self.manifests(), properties::BACKGROUND_ERRORS);
+            let has_failed = || has(self.family(MANIFESTS), properties::BACKGROUND_ERRORS);
             while has(family, properties::NUM_IMMUTABLE_MEM_TABLE) && !has_failed() {
                 thread::sleep(Duration::from_millis(1));
             }
@@ -129,13 +175,6 @@ impl RocksStore {
         options.set_bottommost_level_compaction(BottommostLevelCompaction::Skip);
         self.db.compact_range_cf_opt(family, Some(first), Some(last), &options);
     }
-
-    fn delete_files<K: AsRef<[u8]>>(&self, family: &ColumnFamily, first: K, last: K) -> Result<()> {
-        self.move_down(family, &first, &last);
-        self.db.delete_file_in_range_cf(family, first, last).map_err(engine_error)?;
-        self.spares.lock().update(&self.db);
-        Ok(())
-    }
 }
 
 impl BlockStore for RocksStore {
@@ -144,59 +183,81 @@ impl BlockStore for RocksStore {
         if !*is_open {
             return Err(Error::Io("the engine is closing".into()));
         }
-        let (family, options, end) = (self.blocks(), unlogged(), first + blocks.len() as u32);
-        for (number, block) in (first..end).zip(blocks) {
-            self.db
-                .put_cf_opt(family, key(table, number), block, &options)
-                .map_err(engine_error)?;
-        }
-        self.flush(family)?;
-        self.move_down(family, key(table, first), key(table, end - 1));
-        self.spares.lock().update(&self.db);
-        Ok(())
+        let (options, end) = (unlogged(), first + blocks.len() as u32);
+        self.db.write(blocks.iter().map(|block| block.len() + BYTES_PER_BLOCK).sum(), |opened| {
+            let (db, family) = (&opened.db, opened.family(BLOCKS));
+            for (number, block) in (first..end).zip(&blocks) {
+                db.put_cf_opt(family, key(table, number), block, &options).map_err(engine_error)?;
+            }
+            opened.flush(family)?;
+            opened.move_down(family, key(table, first), key(table, end - 1));
+            self.spares.lock().update(db);
+            Ok(())
+        })
     }
 
     fn read(&self, table: u64, block: u32, access: Access) -> Result<Bytes> {
         let mut options = ReadOptions::default();
         options.set_verify_checksums(true);
         options.fill_cache(access == Access::Point);
-        let get = || self.db.get_pinned_cf_opt(self.blocks(), key(table, block), &options);
-        let found = get().or_else(|_| get()).map_err(|error| match engine_error(error) {
-            // A bad sector, or bit rot under a file system that has checksums of its own.
-            Error::Io(message) => Error::Unreadable(message),
-            error => error,
-        });
-        let missing = || Error::Corrupt(format!("engine: table {table} lacks block {block}"));
-        Ok(Bytes::copy_from_slice(&found?.ok_or_else(missing)?))
+        self.db.read(|opened| {
+            let family = opened.family(BLOCKS);
+            let get = || opened.db.get_pinned_cf_opt(family, key(table, block), &options);
+            let found = get().or_else(|_| get()).map_err(|error| match engine_error(error) {
+                // A bad sector, or bit rot under a file system that has checksums of its own.
+                Error::Io(message) => Error::Unreadable(message),
+                error => error,
+            });
+            let missing = || Error::Corrupt(format!("engine: table {table} lacks block {block}"));
+            Ok(Bytes::copy_from_slice(&found?.ok_or_else(missing)?))
+        })
     }
 
     fn remove(&self, table: u64) -> Result<()> {
         let _no_append = self.is_open.lock();
-        self.delete_files(self.blocks(), key(table, 0), key(table, u32::MAX))
+        let mut unremoved = self.unremoved.lock();
+        unremoved.push(table);
+        while let Some(&table) = unremoved.last() {
+            let delete =
+                |it: &_| self.delete_files(it, BLOCKS, key(table, 0), key(table, u32::MAX));
+            match self.db.write_now(0, delete) {
+                // A start removes tables too, and must not wait for room.
+                Err(error) if is_no_space(&error) => break,
+                deleted => deleted?,
+            }
+            unremoved.pop();
+        }
+        Ok(())
     }
 
     fn tables(&self) -> Result<Vec<u64>> {
-        first_keys(&self.db, BLOCKS)
+        self.db.read(|opened| first_keys(&opened.db, BLOCKS))
     }
 
     fn save_manifest(&self, manifest: &[u8]) -> Result<()> {
         let (count, marker) = &mut *self.saved.lock();
         let superseded = count.to_be_bytes();
         *count += 1;
-        self.db.put_opt(count.to_be_bytes(), manifest, &unlogged()).map_err(engine_error)?;
-        self.flush(self.manifests())?;
-        marker.record(*count).map_err(io_error)?;
-        self.delete_files(self.manifests(), [0; 8], superseded)?;
+        self.db.write(2 * manifest.len(), |opened| {
+            opened.db.put_opt(count.to_be_bytes(), manifest, &unlogged()).map_err(engine_error)?;
+            opened.flush(opened.family(MANIFESTS))
+        })?;
+        self.db.write(0, |_| marker.record(*count).map_err(io_error))?;
+        self.db.write(0, |opened| self.delete_files(opened, MANIFESTS, [0; 8], superseded))?;
         self.spares.lock().sync();
         Ok(())
     }
 
     fn manifest(&self) -> Result<Option<Bytes>> {
         let count = self.saved.lock().0;
-        match self.db.get(count.to_be_bytes()).map_err(engine_error)? {
+        match self.db.read(|opened| opened.db.get(count.to_be_bytes()).map_err(engine_error))? {
             None if count > 0 => Err(Error::Corrupt("the engine's manifest is missing".into())),
             found => Ok(found.map(Bytes::from)),
         }
+    }
+
+    fn room(&self) -> u64 {
+        RESERVE.room_for_optional()
     }
 }
 
@@ -264,6 +325,8 @@ fn database_options() -> Result<Options> {
     options.set_log_level(LogLevel::Warn);
     // Its spare is written whole at each change.
     options.set_max_manifest_file_size(1 << 20);
+    // A start on a full disk takes this from the reserve.
+    options.set_manifest_preallocation_size(256 << 10);
     options.set_max_log_file_size(8 << 20);
     options.set_keep_log_file_num(4);
     options.set_writable_file_max_buffer_size(WRITE_BYTES);
@@ -326,7 +389,8 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let store = RocksStore::open(dir.path(), 1 << 20, 1 << 20).unwrap();
         (0..5).for_each(|_| store.save_manifest(&vec![0; 1 << 20]).unwrap());
-        let cached = store.db.property_int_value(properties::BLOCK_CACHE_USAGE).unwrap();
+        let usage = |it: &Database| Ok(it.db.property_int_value(properties::BLOCK_CACHE_USAGE));
+        let cached = store.db.read(usage).unwrap().unwrap();
 
         let tables = 0..MIN_OPEN_FILES as u64 + 50;
         tables.clone().for_each(|table| store.append(table, 0, vec!["block".into()]).unwrap());

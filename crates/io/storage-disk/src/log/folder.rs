@@ -22,6 +22,8 @@ use rustix::{
 };
 use tally_storage::{Error, File, FileAccess, FileKind, FileName, Folder, PAGE, Result};
 
+use tally_system::reserve::{Need, RESERVE, is_no_space};
+
 use super::aio;
 
 const MANIFEST: &str = "SEGMENTS";
@@ -126,7 +128,8 @@ impl Folder for DiskFolder {
 
     fn create(&self, name: FileName, bytes: u64) -> Result<DiskFile> {
         let path = self.path(name);
-        self.make(&path, bytes).map_err(failed(&path))?;
+        let make = || self.make(&path, bytes).map_err(failed(&path));
+        RESERVE.write((path.parent().unwrap_or(&self.0), bytes), Need::Vital, make)?;
         self.open(name, FileAccess::Write)?.ok_or_else(|| failed(&path)(ErrorKind::NotFound.into()))
     }
 
@@ -136,8 +139,21 @@ impl Folder for DiskFolder {
     }
 
     fn write(&self, files: &[DiskFile], bytes: &[u8], offset: u64) -> Result<()> {
-        let written = aio::write_all(files.iter().map(|copy| &copy.file), bytes, offset);
-        written.map_err(|(which, error)| failed(&files[which].path)(error))
+        let write = |files: &[DiskFile]| {
+            let written = aio::write_all(files.iter().map(|copy| &copy.file), bytes, offset);
+            written.map_err(|(which, error)| failed(&files[which].path)(error))
+        };
+        match write(files) {
+            // The manifest has grown, or the file system never writes in place.
+            Err(error) if is_no_space(&error) => files.chunks(1).try_for_each(|copy| {
+                RESERVE.write((&copy[0].path, bytes.len() as u64), Need::Vital, || write(copy))
+            }),
+            written => written,
+        }
+    }
+
+    fn room(&self) -> u64 {
+        RESERVE.spare()
     }
 }
 
