@@ -86,7 +86,7 @@ pub use scale::{Scale, Second};
 pub use scene::{Paid, Scene};
 pub use sim_client::SimClient;
 pub use stalls::RandomStalls;
-pub use traffic::{Latencies, Shape, Traffic};
+pub use traffic::{Latencies, Mix, MixLatencies, Shape, Traffic};
 pub use workload::{BANK, Workload};
 pub use world::{Trace, World};
 

@@ -13,7 +13,7 @@ use std::{
 };
 
 use clap::Parser;
-use tally_sim::{Fault, Outcome, Plan, Scale, Trace, Traffic};
+use tally_sim::{Fault, Mix, Outcome, Plan, Scale, Trace, Traffic};
 use tally_types::testhooks::Bug;
 
 #[global_allocator]
@@ -99,6 +99,8 @@ enum Command {
         #[arg(long, conflicts_with_all = ["apart", "round_trip"])]
         print_trace: bool,
     },
+    /// Offers the benchmark's hostile mix in the same way, and prints the latencies of each kind of transfer
+    Mix(Mix),
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>, &'static str> {
@@ -153,6 +155,7 @@ fn main() -> ExitCode {
         Some(Command::Scale(scale)) => _ = scale.run(),
         Some(Command::Traffic { traffic, print_trace: true }) => print!("{}", traffic.trace()),
         Some(Command::Traffic { traffic, .. }) => println!("{}", traffic.run()),
+        Some(Command::Mix(mix)) => print!("{}", mix.run()),
         None => return run_seeds(&args),
     }
     ExitCode::SUCCESS

@@ -1,6 +1,7 @@
 //! Loads that fight over scarce money. Nodes here take no time to compute, so each delay that
 //! shows is the protocol's own.
 
+mod mix;
 mod trace;
 
 use std::{fmt, time::Duration};
@@ -10,6 +11,7 @@ use tally_client::{AccountId, Cluster, Leg, NewAccount, Status, Transfer, Transf
 use tally_ledger::{MAX_LEGS, keys};
 use tally_types::{NodeId, Position, RangeId, Request, Reshape, When};
 
+pub use self::mix::{Mix, MixLatencies};
 use crate::{BANK, Layout, RecordingClient, Rng, Scene, ms};
 
 const RANGES: u64 = 10;
@@ -97,7 +99,7 @@ struct Arrival {
 impl Traffic {
     /// Runs it. A wrong answer is a panic.
     pub fn run(&self) -> Latencies {
-        let mut scene = self.scene();
+        let mut scene = self.scene_in(&self.layout());
         let mut requests = Vec::new();
         for Arrival { transfer, read, pause } in self.arrivals() {
             let client = scene.client.clone();
@@ -127,8 +129,7 @@ impl Traffic {
 
     /// The load. Hostile transfers and bystanders take turns, in that order.
     fn arrivals(&self) -> impl Iterator<Item = Arrival> {
-        let (shape, crowd, rng) = (self.shape, self.crowd, Rng::new(0));
-        let mut generator = TransferGenerator { shape, crowd, rng, made: 0, last: None };
+        let mut generator = TransferGenerator::new(self.shape, self.crowd, Rng::new(0));
         (0..u64::from(self.rate) * u64::from(self.millis) / 1000).map(move |number| {
             let is_hostile = number % 2 == 0;
             let transfer = if is_hostile { generator.hostile() } else { generator.bystander() };
@@ -138,12 +139,14 @@ impl Traffic {
         })
     }
 
-    fn scene(&self) -> Scene {
-        let (latency, send_every) = (ms(self.round_trip) / 2, ms(1));
-        let layout = Layout { latency, send_every, ..Layout::plain(5) };
+    fn layout(&self) -> Layout {
+        Layout { latency: ms(self.round_trip) / 2, send_every: ms(1), ..Layout::plain(5) }
+    }
+
+    fn scene_in(&self, layout: &Layout) -> Scene {
         let ranges: Vec<_> = (1..=RANGES).map(|n| (n * STRIDE, n as u16 % 5 + 1)).collect();
         let (mut scene, shape, last) =
-            (Scene::new(&layout, &ranges), self.shape, MERCHANT + self.crowd);
+            (Scene::new(layout, &ranges), self.shape, MERCHANT + self.crowd);
         scene.ask(async move |client| {
             let accounts = (0..=last).map(|number| shape.account(number));
             try_join_all(accounts.map(|id| client.open(NewAccount::new(id)))).await
@@ -219,6 +222,10 @@ struct TransferGenerator {
 }
 
 impl TransferGenerator {
+    fn new(shape: Shape, crowd: u64, rng: Rng) -> Self {
+        Self { shape, crowd, rng, made: 0, last: None }
+    }
+
     fn bystander(&mut self) -> Transfer {
         let pays_merchant = self.shape != Shape::Poor && self.rng.chance(0.3);
         let [payer, other] = self.distinct(2, Self::popular)[..] else { unreachable!() };
