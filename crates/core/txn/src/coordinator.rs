@@ -11,14 +11,15 @@ mod contention;
 mod decline;
 mod intake;
 mod recheck;
+mod records;
 mod round;
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use smallvec::SmallVec;
 use tally_types::{
     ArchiveFault, Attempt, Decision, Failure, Intake, Key, Lead, Obstacle, Outcome, Overload,
-    ProtocolRequest, Record, Refusal, Rejection, Response, Set, SlabHandle, SlabLookup, SlabMap,
+    ProtocolRequest, Record, Refusal, Rejection, Response, Set, ShortHash, SlabHandle, SlabMap,
     Timestamp, Transaction, Uptime, Vote,
     limits::transaction_weight,
     testhooks::{Bug, planted, reached},
@@ -28,6 +29,7 @@ use self::{
     answers::{answer, decision, reply_no_record},
     contention::Contention,
     decline::Refused,
+    records::RecentRecords,
     round::{Conclusion, Round},
 };
 pub(crate) use self::{claims::IdClaim, recheck::Recheck};
@@ -88,10 +90,15 @@ struct OpenId {
     /// The timestamp for the next attempt. The first is taken on arrival, so that commit wait runs
     /// while the engine looks.
     stamped: Option<Timestamp>,
-    contention: Contention,
+    /// Most ids meet none.
+    contention: Option<Box<Contention>>,
 }
 
 impl OpenId {
+    fn contention(&mut self) -> &mut Contention {
+        self.contention.get_or_insert_default()
+    }
+
     /// The weight of all copies of the transaction that wait, or of the attempt that runs for them.
     /// A recovery or a claim weighs nothing: it lasts as long as another range is down, and is bounded
     /// by its own range's locks.
@@ -117,6 +124,25 @@ fn first_commit(waiting: &[Waiting]) -> Option<(usize, &Arc<Transaction>)> {
     })
 }
 
+/// Starts looking for an id's record unless it `is_unstored`, and loading the rows that a commit will need. Returns the
+/// timestamp of a commit that must wait for the engine.
+#[inline]
+fn prepare_to_open(
+    id: &Key,
+    is_unstored: bool,
+    want: &Want,
+    CoordinatorContext { span, rows, guard, out }: &mut CoordinatorContext,
+) -> Option<Timestamp> {
+    if !is_unstored {
+        out.at_once(Effect::LoadRecord(id.clone()));
+    }
+    let Want::Commit(transaction) = want else { return None };
+    // An attempt that starts at once asks its first row by itself.
+    let later = &transaction.ops[usize::from(is_unstored)..];
+    later.iter().filter(|op| span.contains_key(&op.key)).for_each(|op| rows.load(&op.key, out));
+    (!is_unstored).then(|| guard.timestamps.stamp(guard.clock.latest, rows.floor()))
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Coordinator {
     open: SlabMap<Key, OpenId>,
@@ -125,26 +151,12 @@ pub(crate) struct Coordinator {
     uneven: Set<SlabHandle>,
     /// The open ids that are claimed.
     claimed: Set<SlabHandle>,
-    /// Records that the engine does not have yet, with the log entry of each, and their order.
-    recent: SlabMap<Key, (Record, u64)>,
-    recent_order: VecDeque<(u64, SlabHandle)>,
+    recent: RecentRecords,
     /// The engine has the log up to this index, so the records below it need not be kept.
     pub written: u64,
     recorded: u64,
-    /// What `recorded` was at the last [`Self::forget`].
-    recorded_by_last_sweep: u64,
     /// When the latest second with any outcome began, and how many had been recorded by then.
     second: (Uptime, u64),
-}
-
-/// The look-ups of one id, for prefetching.
-pub(crate) struct IdLookups<'a>(SlabLookup<'a, Key, OpenId>, SlabLookup<'a, Key, (Record, u64)>);
-
-impl IdLookups<'_> {
-    pub fn prefetch(&self) {
-        self.0.prefetch();
-        self.1.prefetch();
-    }
 }
 
 impl Coordinator {
@@ -161,17 +173,29 @@ impl Coordinator {
         coordinator
     }
 
-    pub fn begin_lookup(&self, id: &Key) -> IdLookups<'_> {
-        IdLookups(self.open.begin_lookup(id), self.recent.begin_lookup(id))
+    /// Prefetches what a request about this id needs.
+    #[inline]
+    pub fn prefetch_id(&self, id: &Key) {
+        self.prefetch_indexes(ShortHash::of(id));
     }
 
-    pub fn prefetch(&self, open: SlabHandle) {
+    #[inline]
+    fn prefetch_indexes(&self, hash: ShortHash) {
+        self.open.prefetch_index(hash);
+        self.recent.prefetch(hash);
+    }
+
+    #[inline]
+    pub fn prefetch_open_id(&self, open: SlabHandle) {
         self.open.prefetch(open);
     }
 
-    /// The transaction that runs for the open id with this handle, if there is one.
-    pub fn transaction(&self, open: SlabHandle) -> Option<&Transaction> {
-        let (_, transaction) = first_commit(&self.open.get(open)?.1.waiting)?;
+    /// Prefetches the transaction that runs for the open id with this handle, if one does, and what closing the id needs.
+    #[inline]
+    pub fn prefetch_transaction(&self, open: SlabHandle) -> Option<&Transaction> {
+        let transaction = self.open.get(open)?.1.round.as_ref()?.running()?;
+        tally_types::prefetch(transaction);
+        self.prefetch_indexes(self.open.hash(open));
         Some(transaction)
     }
 
@@ -190,13 +214,25 @@ impl Coordinator {
         });
     }
 
-    /// Takes a request about an id. Opens the id, unless it is open or its record is in memory.
-    pub fn ask(&mut self, id: &Key, caller: Caller, want: Want, context: &mut CoordinatorContext) {
-        if let Some(handle) = self.recent.find(id) {
-            let (record, index) = &self.recent[handle];
-            return context.out.effects.push((*index, answer(caller, &want, Some(record))));
+    /// Takes a request about an id. Opens the id, unless it is open or its record is in memory. `is_unstored` says that
+    /// the engine had no record of it, at some time after it had the log up to [`Self::written`].
+    #[inline]
+    pub fn ask(
+        &mut self,
+        (id, is_unstored): (Key, bool),
+        caller: Caller,
+        want: Want,
+        context: &mut CoordinatorContext,
+    ) {
+        let hash = ShortHash::of(&id);
+        if let Some((record, index)) = self.recent.find(hash, &id) {
+            return context.out.effects.push((index, answer(caller, &want, Some(&record))));
         }
-        let handle = self.open.find(id).unwrap_or_else(|| self.open_id(id, &want, context));
+        let found = self.open.find_hashed(hash, &id);
+        let handle = found.unwrap_or_else(|| {
+            let stamped = prepare_to_open(&id, is_unstored, &want, context);
+            self.open.insert_with(hash, || (id, OpenId { stamped, ..OpenId::default() }))
+        });
         if matches!(&want, Want::Commit(transaction) if transaction.weight() > 1) {
             self.uneven.insert(handle);
         }
@@ -218,27 +254,14 @@ impl Coordinator {
             _ => {
                 if caller.waited_millis > 0 && matches!(want, Want::Commit(_)) {
                     let waited = Duration::from_millis(caller.waited_millis.into());
-                    open.contention.note_earlier_copy(guard.clock.latest - waited);
+                    open.contention().note_earlier_copy(guard.clock.latest - waited);
                 }
                 open.waiting.push(Waiting { caller, want, since: guard.uptime });
             }
         }
-        if open.is_claimed {
+        if open.is_claimed || found.is_none() && is_unstored {
             self.proceed(handle, context);
         }
-    }
-
-    /// Starts looking for the id's record, and loading the rows that a commit will need.
-    fn open_id(&mut self, id: &Key, want: &Want, context: &mut CoordinatorContext) -> SlabHandle {
-        let CoordinatorContext { span, rows, guard, out } = context;
-        out.at_once(Effect::LoadRecord(id.clone()));
-        let mut stamped = None;
-        if let Want::Commit(transaction) = want {
-            let local = transaction.ops.iter().filter(|op| span.contains_key(&op.key));
-            local.for_each(|op| rows.load(&op.key, out));
-            stamped = Some(guard.timestamps.stamp(guard.clock.latest, rows.floor()));
-        }
-        self.open.insert(id.clone(), OpenId { stamped, ..OpenId::default() })
     }
 
     /// Takes the engine's answer to whether the id has a record.
@@ -281,8 +304,8 @@ impl Coordinator {
             }
             waits
         });
-        let Some(transaction) = next else { return drop(self.open.remove(handle)) };
-        let (stamped, contention) = (open.stamped.take(), &open.contention);
+        let Some(transaction) = next else { return self.open.discard(handle) };
+        let (stamped, contention) = (open.stamped.take(), open.contention.as_deref());
         open.round = Some(Round::start(handle, transaction, stamped, contention, context));
     }
 
@@ -304,7 +327,7 @@ impl Coordinator {
             Ok(Vote::Crowded) => self.abort(vote_id.open, Some(Rejection::Contended), context),
             Ok(_) if round.is_probe() => {
                 reached("probe ended");
-                self.open[vote_id.open].contention.note_probed();
+                self.open[vote_id.open].contention().note_probed();
                 self.abort(vote_id.open, None, context);
             }
             Ok(Vote::Prepared(_) | Vote::Measured { .. }) if round.is_confirming(vote_id.op) => {
@@ -339,13 +362,13 @@ impl Coordinator {
             Ok(Vote::Barred(_) | Vote::Unprepared | Vote::Excluded) | Err(_)
                 if round.excuses(vote_id.op) => {}
             Ok(Vote::Barred(bar)) => {
-                self.open[vote_id.open].contention.note_bar(vote_id.attempt);
+                self.open[vote_id.open].contention().note_bar(vote_id.attempt);
                 self.retry_above(vote_id.open, bar, context);
             }
             Ok(Vote::Unprepared) if round.is_recovery() => self.abort(vote_id.open, None, context),
             Ok(Vote::Unprepared) => self.abort_and_retry(&vote_id, context),
             Ok(Vote::Excluded) => {
-                self.open[vote_id.open].contention.note_exclusion(vote_id.op);
+                self.open[vote_id.open].contention().note_exclusion(vote_id.op);
                 self.abort_and_retry(&vote_id, context);
             }
             // Silence is not a "no": the client may have been told that this attempt committed.
@@ -364,7 +387,7 @@ impl Coordinator {
                 self.abort(vote_id.open, Some(Rejection::Archive(fault)), context)
             }
             Err(_) => {
-                let reason = self.open[vote_id.open].contention.explain_missing_vote();
+                let reason = self.open[vote_id.open].contention().explain_missing_vote();
                 self.abort(vote_id.open, Some(reason), context)
             }
         }
@@ -391,13 +414,13 @@ impl Coordinator {
             Conclusion::TooLate(at) => {
                 reached("claim passed a deadline");
                 if round.transaction().is_sweep() {
-                    contention.note_late_sweep(at - round.attempt.began);
+                    contention.get_or_insert_default().note_late_sweep(at - round.attempt.began);
                 }
                 self.retry_above(handle, at, context);
             }
             Conclusion::Doomed => {
                 reached("decline started over");
-                contention.is_doomed = true;
+                contention.get_or_insert_default().is_doomed = true;
                 self.retry_above(handle, Timestamp::ZERO, context);
             }
             Conclusion::Outcome(at, outcome) => match round.first_lead() {
@@ -457,7 +480,7 @@ impl Coordinator {
             }
             (Ok(Vote::Refused(..)), Some((_, open))) => {
                 let may_restart = open.round.as_ref().is_some_and(Round::awaits_first_vote);
-                if open.contention.take_late_refusal(&vote_id, may_restart) {
+                if open.contention().take_late_refusal(&vote_id, may_restart) {
                     reached("refusing row goes first");
                     self.abort(vote_id.open, None, context);
                 }
@@ -474,8 +497,10 @@ impl Coordinator {
         outcome: Outcome,
         context: &mut CoordinatorContext,
     ) {
-        let (id, OpenId { round, waiting, .. }) = self.open.remove(handle);
-        let mut round = round.expect("a voted id has a round");
+        let hash = self.open.hash(handle);
+        let (id, OpenId { round, waiting, .. }) =
+            self.open.get_mut(handle).expect("the id is open");
+        let round = round.as_mut().expect("a voted id has a round");
         if round.is_recovery() {
             reached("recovery committed");
         }
@@ -485,7 +510,7 @@ impl Coordinator {
         };
         let (attempt, memo) = (round.attempt, round.memo().clone());
         let record = Record { timestamp, attempt, outcome, memo };
-        let (id, record) = context.out.redo.record(id, record, round.lock.take());
+        context.out.redo.record(id, &record, round.lock.take());
 
         let recorded_in = context.out.redo.index_so_far();
         // A parallel commit is certain as soon as its staging record is durable. Any other outcome
@@ -508,7 +533,7 @@ impl Coordinator {
         if let Some(index) = certain_at {
             round.announce_implicit_commit(timestamp, index, context.out);
         }
-        for Waiting { caller, want, .. } in &waiting {
+        for Waiting { caller, want, .. } in waiting.iter() {
             // A row always waits for the record. If the row settled sooner, a recovery could find
             // no intent there, and abort.
             let is_row = matches!(want, Want::Decision(_) | Want::Refusal(_));
@@ -525,8 +550,8 @@ impl Coordinator {
             context.out.effects.push((index.unwrap_or(recorded_in), reply));
         }
         round.end(decision(attempt, Some(&record)), context);
-        self.forget_oldest();
-        self.recent_order.push_back((recorded_in, self.recent.insert(id, (record, recorded_in))));
+        self.recent.add((hash, id.clone()), record, recorded_in, self.written);
+        self.open.discard(handle);
     }
 
     /// Aborts an attempt whose reads were stale at `at`, whose claim met a record, or that is a refused sequence.
@@ -567,9 +592,9 @@ impl Coordinator {
     ) {
         let (floor, guard) = (bar.max(context.rows.floor()), &mut *context.guard);
         let open = &mut self.open[handle];
-        let floor = floor.max(guard.clock.latest + open.contention.ahead());
+        let floor = floor.max(guard.clock.latest + open.contention().ahead());
         open.stamped = Some(guard.timestamps.stamp(guard.clock.latest, floor));
-        let reason = open.contention.note_restamp();
+        let reason = open.contention().note_restamp();
         self.abort(handle, reason, context);
     }
 
@@ -578,10 +603,11 @@ impl Coordinator {
         let open = &mut self.open[vote_id.open];
         let round = open.round.as_ref().expect("a voted id has a round");
         let ops = &round.transaction().ops;
-        open.contention.note_abort(vote_id, ops);
+        let contention = open.contention.get_or_insert_default();
+        contention.note_abort(vote_id, ops);
         let (first, _) = first_commit(&open.waiting).expect("an attempt's caller waits for it");
         let waited = context.guard.uptime - open.waiting[first].since;
-        let reason = open.contention.gives_up(ops.len(), waited);
+        let reason = contention.gives_up(ops.len(), waited);
         self.abort(vote_id.open, reason, context);
     }
 
@@ -641,20 +667,7 @@ impl Coordinator {
 
     /// Forgets the records that the engine has, but for as many as new ones will soon replace.
     pub fn forget(&mut self) {
-        let last = std::mem::replace(&mut self.recorded_by_last_sweep, self.recorded);
-        let dispensable = self.recent_order.partition_point(|(index, _)| *index <= self.written);
-        (self.recorded - last..dispensable as u64).for_each(|_| self.forget_oldest());
-    }
-
-    /// Forgets one record, if the engine has it. The next takes its place, which is then in the
-    /// processor's cache.
-    fn forget_oldest(&mut self) {
-        if let Some((_, handle)) = self.recent_order.pop_front_if(|next| next.0 <= self.written) {
-            self.recent.remove(handle);
-        }
-        if let Some((_, soon)) = self.recent_order.get(1) {
-            self.recent.prefetch(*soon);
-        }
+        self.recent.sweep(self.written);
     }
 
     /// The tenure is ending. Tells every caller that its outcome is unknown.

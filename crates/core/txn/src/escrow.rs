@@ -38,22 +38,24 @@ impl Escrow {
         releasing: Vec::new(),
     };
 
+    #[inline]
     pub fn add_intent(&mut self, action: &Action) {
         let (down, up) = bounds(action, false);
         self.worst += down;
         self.best += up;
         self.intents += 1;
         self.undecided += 1;
-        self.exclusive |= action.is_exclusive();
         if let Action::Add(_) = action {
             return;
         }
+        self.exclusive |= action.is_exclusive();
         self.forced += u32::from(action.is_forced());
         self.reserving += u32::from(reserves(action));
         self.releasing.extend(action.reservation().map(|reservation| reservation.since));
     }
 
     /// Narrows the bounds, now that an intent is known to have committed.
+    #[inline]
     pub fn commit(&mut self, action: &Action) {
         let (before, after) = (bounds(action, false), bounds(action, true));
         self.worst += after.0 - before.0;
@@ -63,6 +65,7 @@ impl Escrow {
     }
 
     /// Forgets an intent that was aborted, or that `committed` and is now in the row.
+    #[inline]
     pub fn remove_intent(&mut self, action: &Action, committed: bool) {
         let (down, up) = bounds(action, committed);
         self.worst -= down;
@@ -88,8 +91,18 @@ fn reserves(action: &Action) -> bool {
 
 /// An intent's share of `worst` and of `best`. A reservation's effect depends on whether it has
 /// lapsed, so its bounds stay wide until it has settled into the row.
-#[rustfmt::skip]
+#[inline]
 fn bounds(action: &Action, committed: bool) -> (i128, i128) {
+    match *action {
+        Action::Add(delta) if committed => (delta.into(), delta.into()),
+        Action::Add(delta) => (delta.min(0).into(), delta.max(0).into()),
+        _ => bounds_of_any(action, committed),
+    }
+}
+
+#[rustfmt::skip]
+#[inline(never)]
+fn bounds_of_any(action: &Action, committed: bool) -> (i128, i128) {
     use Action::*;
     let delta = i128::from(action.delta());
     let unless_committed = |bounds| if committed { (delta, delta) } else { bounds };

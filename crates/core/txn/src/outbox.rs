@@ -207,8 +207,8 @@ pub enum Effect {
     Tell(ProtocolRequest),
     /// Bring a row's head to [`Tenure::loaded`](crate::Tenure::loaded).
     LoadRow(Key),
-    /// Bring the heads of up to so many of a span's first rows to [`Tenure::loaded`](crate::Tenure::loaded), unless they
-    /// cannot be read.
+    /// Bring the heads of up to so many of a span's first rows to [`Tenure::loaded`](crate::Tenure::loaded), or else
+    /// queue [`TenureInput::PreloadFailed`](crate::TenureInput::PreloadFailed).
     LoadRows(Box<Span>, u32),
     /// Bring an id's record to [`Tenure::loaded`](crate::Tenure::loaded).
     LoadRecord(Key),

@@ -160,19 +160,16 @@ impl RedoBuilder {
 
     /// Writes an id's record, in place of its attempt's staging record if that is `staged`. Logs its timestamp too,
     /// which no row of this range need have seen.
-    pub fn record(&mut self, id: Key, record: Record, staged: Option<LockNumber>) -> (Key, Record) {
+    pub fn record(&mut self, id: &Key, record: &Record, staged: Option<LockNumber>) {
         self.log_timestamp(record.timestamp);
         if let Some(lock) = staged {
             if record.outcome != Outcome::Committed {
                 self.locks.remove(lock);
             } else if self.locks.remove_as_record(lock, record.attempt.began, record.timestamp) {
-                return (id, record);
+                return;
             }
         }
-        let change = Change::Record(id, record);
-        self.write(&change);
-        let Change::Record(id, record) = change else { unreachable!() };
-        (id, record)
+        self.write(&Change::Record(id.clone(), record.clone()));
     }
 
     /// Removes a version that no read at or above `horizon` needs.

@@ -71,6 +71,10 @@ struct Held {
     left: Option<u64>,
 }
 
+impl Held {
+    const NOTHING: Self = Self { all: Reserved::NOTHING, left: None };
+}
+
 /// Judges `op` at the timestamp `at`, given the row and the bounds on its intents.
 ///
 /// A refusal is true at `at`. An admission stays true at any later timestamp, since time only frees
@@ -78,7 +82,35 @@ struct Held {
 /// at which a reservation lapsed.
 ///
 /// A stale read comes before every other objection, since the operation was worked out from that read.
+#[inline]
 pub(crate) fn judge(
+    op: &Op,
+    at: Timestamp,
+    head: &Head,
+    horizon: Timestamp,
+    known: Option<&Known>,
+    escrow: &Escrow,
+) -> Judgement {
+    // A short cut for the leg of a plain transfer.
+    if let (Action::Add(delta), Expect::Value(value), Some(row)) =
+        (&op.action, &op.expect, &head.row)
+        && is_plain(row)
+        && row.value == *value
+        && !escrow.exclusive
+    {
+        return judge_addition((*delta).into(), Held::NOTHING, row, escrow);
+    }
+    judge_any(op, at, head, horizon, known, escrow)
+}
+
+/// Whether an addition depends on nothing but the row's counter and its bounds, and changes nothing else.
+#[inline]
+pub(crate) fn is_plain(row: &Row) -> bool {
+    row.reserved.is_empty()
+}
+
+#[inline(never)]
+fn judge_any(
     op: &Op,
     at: Timestamp,
     head: &Head,
@@ -90,7 +122,7 @@ pub(crate) fn judge(
         return Judgement::Refuse(Refusal::Changed);
     }
     let row = head.row.as_ref();
-    let mut held = Held { all: Reserved::NOTHING, left: None };
+    let mut held = Held::NOTHING;
     if let Some(Row { reserved, .. }) = row.filter(|row| !row.reserved.is_empty()) {
         let index = known.and_then(|known| known.index.as_ref());
         (held.all, _) = reserved_at(reserved, at, known);
@@ -244,11 +276,13 @@ fn judge_given(
     }
 }
 
+#[inline]
 fn judge_addition(delta: i128, held: Held, row: &Row, escrow: &Escrow) -> Judgement {
     if delta < 0 { judge_fall(delta, held, row, escrow) } else { judge_rise(delta, row, escrow) }
 }
 
 /// Whether the unreserved part of the counter stays at or above the minimum, if changed by `delta`.
+#[inline]
 fn judge_fall(delta: i128, held: Held, row: &Row, escrow: &Escrow) -> Judgement {
     let (after, minimum) = (delta + i128::from(row.total) - held.all.sum, i128::from(row.minimum));
     let (lowest, highest) = (after + escrow.worst, after + escrow.best);
@@ -257,6 +291,7 @@ fn judge_fall(delta: i128, held: Held, row: &Row, escrow: &Escrow) -> Judgement 
     Judgement::of(lowest >= minimum, highest >= minimum, why)
 }
 
+#[inline]
 fn judge_rise(delta: i128, row: &Row, escrow: &Escrow) -> Judgement {
     let (after, maximum) = (delta + i128::from(row.total), i128::from(i64::MAX));
     Judgement::of(
@@ -440,13 +475,27 @@ pub(crate) fn perform(
     Some(Version::new(head.clone(), delta, cause))
 }
 
+/// What [`perform`] does to a [plain](is_plain) row, for an [`Action::Add`].
+#[inline]
+pub(crate) fn add_to_plain(row: &mut Row, delta: i64) {
+    row.total = row.total.checked_add(delta).expect(IN_BOUNDS);
+    assert_covered(delta >= 0 || row.total >= row.minimum);
+}
+
+const IN_BOUNDS: &str = "escrow keeps the counter in bounds";
+
+#[inline]
+fn assert_covered(is_covered: bool) {
+    assert!(is_covered || planted(Bug::DebitCountsPendingCredits), "escrow broke a minimum");
+}
+
 fn change(
     row: &mut Row,
     action: Action,
     (at, mut is_tied): (Timestamp, bool),
     Known { index, found }: &mut Known,
 ) {
-    row.total = row.total.checked_add(action.delta()).expect("escrow keeps the counter in bounds");
+    row.total = row.total.checked_add(action.delta()).expect(IN_BOUNDS);
     let (mut note, mut is_debit) = (None, false);
     match action {
         Action::Add(delta) | Action::AddBefore { delta, .. } => is_debit = delta < 0,
@@ -483,8 +532,7 @@ fn change(
     if note.is_some() || !row.reserved.is_empty() {
         row.reserved.write(note, (at, is_tied), index, found);
     }
-    let is_covered = !is_debit || row.unreserved(at).is_none_or(|it| it >= row.minimum.into());
-    assert!(is_covered || planted(Bug::DebitCountsPendingCredits), "escrow broke a minimum");
+    assert_covered(!is_debit || row.unreserved(at).is_none_or(|it| it >= row.minimum.into()));
 }
 
 #[cfg(test)]
@@ -517,8 +565,7 @@ mod tests {
     #[test]
     fn a_row_with_no_minimum_overflows_downwards() {
         let row = Row::new(Value::default(), -1, i64::MIN);
-        let held = Held { all: Reserved::NOTHING, left: None };
-        let judgement = judge_addition(i64::MIN.into(), held, &row, &Escrow::NONE);
+        let judgement = judge_addition(i64::MIN.into(), Held::NOTHING, &row, &Escrow::NONE);
         assert_eq!(judgement, Judgement::Refuse(Refusal::Overflow));
     }
 

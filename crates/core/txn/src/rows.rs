@@ -5,6 +5,7 @@ mod cache;
 mod claims;
 mod contention;
 mod indexes;
+mod prefetch;
 mod recent;
 mod room;
 mod scan;
@@ -21,25 +22,25 @@ use std::{
 };
 
 use tally_types::{
-    Attempt, Head, Key, Overload, Rejection, Response, Row, Set, SlabLookup, SlabMap, Timestamp,
+    Attempt, Head, Key, Overload, Rejection, Response, Row, Set, SlabHandle, SlabMap, Timestamp,
     Uptime, Vote, is_collected, testhooks::reached,
 };
 
 pub use self::indexes::{IndexClaim, Indexes};
 pub use self::warm::WarmRows;
 use self::{
-    cache::Cache,
+    cache::{Cache, RowId},
     contention::ContendedRows,
     recent::Recent,
     room::Room,
+    settle::IntentState,
     stragglers::{Firmness, Stragglers},
     wait_queue::WaitQueues,
     warm::Preload,
     work::{Waiter, Work},
 };
 pub(crate) use self::{
-    cache::RowLookup,
-    settle::IntentState,
+    prefetch::RowPrefetch,
     work::{Reader, Writer},
 };
 use crate::{
@@ -56,6 +57,8 @@ const MAX_WAITERS: usize = 200_000;
 /// One stuck row cannot use that up.
 const MAX_WAITERS_ON_ONE_ROW: usize = 180_000;
 
+type Intents = SlabMap<(Attempt, RowId), IntentState>;
+
 #[derive(Debug, Default)]
 pub(crate) struct Rows {
     cache: Cache,
@@ -66,7 +69,7 @@ pub(crate) struct Rows {
     /// one is costly.
     #[allow(clippy::vec_box, reason = "the boxes are what is kept")]
     spare: Vec<Box<Timeline<Waiter>>>,
-    intents: SlabMap<(Attempt, Key), IntentState>,
+    intents: Intents,
     /// The range's floor, which applies to every row, in memory or not.
     floor: Timestamp,
     /// The highest floor of any row.
@@ -103,11 +106,16 @@ impl Rows {
         inherited.sort_unstable_by_key(|(_, (_, intent))| intent.prepared);
         for ((attempt, key), (lock, intent)) in inherited {
             reached("intent inherited");
-            let timeline = rows.cache.fetch(key, out).timeline();
+            let row = rows.cache.find(key).unwrap_or_else(|| rows.cache.start_loading(key, out));
             let mut state = IntentState::new(intent.clone(), *lock, now, 0);
             state.query_decision(key, *attempt, out);
-            let handle = rows.intents.insert((*attempt, key.clone()), state);
-            timeline.add_intent(intent.prepared, *attempt, handle, &intent.action);
+            let handle = rows.intents.insert((*attempt, row), state);
+            rows.cache[row].timeline().add_intent(
+                intent.prepared,
+                *attempt,
+                handle,
+                &intent.action,
+            );
         }
         rows
     }
@@ -126,8 +134,8 @@ impl Rows {
 
     /// Writes every current intent to `log`.
     pub fn checkpoint(&mut self, log: &mut LockLog) {
-        self.intents.for_each_mut(|(attempt, key), state| {
-            state.lock = log.add_intent(*attempt, key, &state.intent);
+        self.intents.for_each_mut(|(attempt, row), state| {
+            state.lock = log.add_intent(*attempt, &self.cache[*row].key, &state.intent);
         });
     }
 
@@ -139,16 +147,9 @@ impl Rows {
         self.cache.len()
     }
 
-    pub fn begin_row_lookup(&self, key: &Key) -> RowLookup<'_> {
-        self.cache.begin_lookup(key)
-    }
-
-    pub fn begin_intent_lookup(
-        &self,
-        key: &Key,
-        attempt: Attempt,
-    ) -> SlabLookup<'_, (Attempt, Key), IntentState> {
-        self.intents.begin_lookup(&(attempt, key.clone()))
+    #[inline]
+    fn find_intent(&self, key: &Key, attempt: Attempt) -> Option<SlabHandle> {
+        self.intents.find(&(attempt, self.cache.find(key)?))
     }
 
     /// Starts loading a row that will soon be wanted.
@@ -201,7 +202,7 @@ impl Rows {
                 out.effects.push(reader.answer(
                     key,
                     at,
-                    (head, index),
+                    (head.as_deref(), index),
                     row.changed_in,
                     self.horizon,
                 ));
@@ -230,7 +231,7 @@ impl Rows {
     pub fn query_intent(&mut self, caller: Caller, key: &Key, attempt: Attempt, out: &mut Outbox) {
         self.bar(attempt, out);
         let mut vote = Vote::Unprepared;
-        if let Some(handle) = self.intents.find(&(attempt, key.clone())) {
+        if let Some(handle) = self.find_intent(key, attempt) {
             let state = &mut self.intents[handle];
             if state.firmness == Firmness::Revocable {
                 state.firmness = Firmness::Firm;

@@ -79,14 +79,31 @@ impl Tenure {
 
     /// Takes a client's read or write. A commit is coordinated here if its id is in this range.
     pub fn serve_data(&mut self, guard: &mut LeaseGuard, caller: Caller, request: DataRequest) {
+        self.take_data(guard, caller, request, false);
+    }
+
+    /// `is_unstored` says that the engine has no record of the request's [id](TenureInput::id).
+    #[inline]
+    fn take_data(
+        &mut self,
+        guard: &mut LeaseGuard,
+        caller: Caller,
+        request: DataRequest,
+        is_unstored: bool,
+    ) {
         match request {
             DataRequest::Commit(transaction) if transaction.ops.is_empty() => {
                 self.reject(caller, "a transaction needs an operation");
             }
             DataRequest::Commit(transaction) => {
-                self.ask(guard, caller, &transaction.id.clone(), Want::Commit(transaction));
+                self.ask(
+                    guard,
+                    caller,
+                    (transaction.id.clone(), is_unstored),
+                    Want::Commit(transaction),
+                );
             }
-            DataRequest::Find(id) => self.ask(guard, caller, &id, Want::Find),
+            DataRequest::Find(id) => self.ask(guard, caller, (id, is_unstored), Want::Find),
             DataRequest::Write(op) if !op.action.is_exclusive() || op.action.is_claim() => {
                 self.reject(
                     caller,
@@ -131,13 +148,25 @@ impl Tenure {
         caller: Caller,
         request: ProtocolRequest,
     ) {
+        self.take_protocol(guard, caller, request, false);
+    }
+
+    /// See [`Self::take_data`].
+    #[inline]
+    fn take_protocol(
+        &mut self,
+        guard: &mut LeaseGuard,
+        caller: Caller,
+        request: ProtocolRequest,
+        is_unstored: bool,
+    ) {
         match request {
             ProtocolRequest::Prepare { id, attempt, ranked } if ranked.op.action.is_claim() => {
                 let claimed = ranked.op.key.clone();
                 self.ask(
                     guard,
                     caller,
-                    &claimed,
+                    (claimed, is_unstored),
                     Want::ClaimId(Box::new(IdClaim { id, attempt, ranked })),
                 );
             }
@@ -167,10 +196,10 @@ impl Tenure {
                 self.rows.resolve(guard, &key, attempt, decision, &mut self.out);
             }
             ProtocolRequest::QueryDecision { id, attempt } => {
-                self.ask(guard, caller, &id, Want::Decision(attempt));
+                self.ask(guard, caller, (id, is_unstored), Want::Decision(attempt));
             }
             ProtocolRequest::QueryRefusal { id, attempt } => {
-                self.ask(guard, caller, &id, Want::Refusal(attempt));
+                self.ask(guard, caller, (id, is_unstored), Want::Refusal(attempt));
             }
         }
         self.count_local_votes(guard);
@@ -182,7 +211,7 @@ impl Tenure {
         self.rows.read(guard, key, at, reader, &mut self.out);
     }
 
-    fn ask(&mut self, guard: &mut LeaseGuard, caller: Caller, id: &Key, want: Want) {
+    fn ask(&mut self, guard: &mut LeaseGuard, caller: Caller, id: (Key, bool), want: Want) {
         let Self { span, rows, coordinator, out, .. } = self;
         coordinator.ask(id, caller, want, &mut CoordinatorContext { span, rows, guard, out });
     }
@@ -297,7 +326,14 @@ impl Tenure {
         }
     }
 
+    #[inline]
     fn count_local_votes(&mut self, guard: &mut LeaseGuard) {
+        if !self.out.votes.is_empty() || !self.out.claimed.is_empty() {
+            self.hear_own_rows(guard);
+        }
+    }
+
+    fn hear_own_rows(&mut self, guard: &mut LeaseGuard) {
         let Self { span, rows, coordinator, out, .. } = self;
         while let Some((vote_id, vote)) = out.votes.pop_front() {
             coordinator.vote(vote_id, vote, &mut CoordinatorContext { span, rows, guard, out });

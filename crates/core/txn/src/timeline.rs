@@ -21,13 +21,6 @@ const MAX_TIED: u8 = 128;
 /// A busy row settles in long runs of intents that have left the processor's cache.
 const PREFETCH_DISTANCE: usize = 4;
 
-/// An undecided intent at its prepare timestamp, or a committed one at its commit timestamp.
-#[derive(Clone, Copy, Debug)]
-struct Placed {
-    handle: SlabHandle,
-    is_committed: bool,
-}
-
 /// What leaves the front of a [`Timeline`]. `W` is whatever waits.
 #[derive(Debug)]
 pub(crate) enum Slot<W> {
@@ -40,9 +33,11 @@ pub(crate) enum Slot<W> {
 /// The intents and waiters of one row.
 #[derive(Debug)]
 pub(crate) struct Timeline<W> {
-    /// By timestamp, and then by a number that tells ties apart. Nothing at or behind an undecided intent's
+    /// An undecided intent lies at its prepare timestamp, and a committed one at its commit timestamp. Only the intent
+    /// itself says which it is, so one that commits at its own timestamp need not be looked for here. A number tells
+    /// ties apart. Nothing at or behind an undecided intent's
     /// timestamp can go ahead, so no commit settles while another may still tie with it.
-    intents: Slots<(Timestamp, u8), Placed>,
+    intents: Slots<(Timestamp, u8), SlabHandle>,
     /// By timestamp, and then by arrival. They are large, and nearly always come in order. Intents do not, so
     /// each kind has its own list.
     waiters: Slots<(Timestamp, u64), W>,
@@ -53,6 +48,8 @@ pub(crate) struct Timeline<W> {
     pub youngest: Attempt,
     /// How many undecided intents belong to promoted attempts, and an age that none of those is older than.
     promoted: (u32, Attempt),
+    /// How many intents have settled, and stay until their records are durable. They keep their row in memory.
+    pub settled_early: u32,
 }
 
 impl<W> Default for Timeline<W> {
@@ -65,17 +62,19 @@ impl<W> Default for Timeline<W> {
             escrow: Escrow::NONE,
             youngest,
             promoted: (0, youngest),
+            settled_early: 0,
         }
     }
 }
 
 impl<W> Timeline<W> {
+    #[inline]
     pub fn waiters(&self) -> usize {
         self.waiters.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.escrow.intents == 0 && self.waiters.first().is_none()
+        self.escrow.intents == 0 && self.settled_early == 0 && self.waiters.first().is_none()
     }
 
     /// Whether an empty timeline is worth keeping for another row.
@@ -89,25 +88,25 @@ impl<W> Timeline<W> {
     }
 
     pub fn intents(&self) -> impl Iterator<Item = SlabHandle> {
-        self.intents.iter().map(|(_, intent)| intent.handle)
+        self.intents.iter().map(|(_, intent)| *intent)
     }
 
     /// An intent that is a few places from settling, if there is one.
     #[inline]
     pub fn soon_to_settle(&self) -> Option<SlabHandle> {
-        self.intents.near_front(PREFETCH_DISTANCE).map(|intent| intent.handle)
+        self.intents.near_front(PREFETCH_DISTANCE).copied()
     }
 
     /// An undecided intent that has no other before it.
     #[inline]
-    pub fn blocker(&self) -> Option<SlabHandle> {
+    pub fn blocker(&self, is_committed: impl Fn(SlabHandle) -> bool) -> Option<SlabHandle> {
         let ((first, _), intent) = self.intents.first()?;
-        if !intent.is_committed {
-            return Some(intent.handle);
+        if !is_committed(*intent) {
+            return Some(*intent);
         }
         self.intents.second_key().filter(|(second, _)| second == first)?;
-        let mut tied = self.intents.iter().take_while(|((at, _), _)| at == first);
-        tied.find(|(_, it)| !it.is_committed).map(|(_, it)| it.handle)
+        let tied = self.intents.iter().take_while(|((at, _), _)| at == first);
+        tied.map(|(_, intent)| *intent).find(|intent| !is_committed(*intent))
     }
 
     /// Whether the row as of `at` is still to be worked out.
@@ -115,10 +114,12 @@ impl<W> Timeline<W> {
         self.has_intent_by(at) || self.waiters.first().is_some_and(|((first, _), _)| *first <= at)
     }
 
-    fn has_intent_by(&self, at: Timestamp) -> bool {
+    #[inline]
+    pub fn has_intent_by(&self, at: Timestamp) -> bool {
         self.intents.first().is_some_and(|((first, _), _)| *first <= at)
     }
 
+    #[inline]
     pub fn add_intent(
         &mut self,
         prepared: Timestamp,
@@ -128,7 +129,7 @@ impl<W> Timeline<W> {
     ) {
         self.escrow.add_intent(action);
         self.youngest = self.youngest.max(attempt);
-        self.insert(prepared, Placed { handle: intent, is_committed: false });
+        self.insert(prepared, intent);
     }
 
     /// Notes that the intent which was just added belongs to a promoted attempt of this age.
@@ -147,24 +148,19 @@ impl<W> Timeline<W> {
         (self.promoted.0 > 0).then_some(self.promoted.1)
     }
 
-    /// Lets an intent settle, once [`Escrow::commit`] has been told of it.
+    /// Moves an intent to its commit timestamp, once [`Escrow::commit`] has been told of it.
+    #[inline]
     pub fn commit(&mut self, prepared: Timestamp, intent: SlabHandle, committed: Timestamp) {
         assert!(committed >= prepared);
-        // It usually commits at its own timestamp, and so keeps its place.
-        if committed == prepared
-            && let Some(placed) =
-                self.intents.get_mut((prepared, 0)).filter(|it| it.handle == intent)
-        {
-            placed.is_committed = true;
-            return;
+        if committed > prepared {
+            self.remove_pending(prepared, intent);
+            self.insert(committed, intent);
         }
-        self.remove_pending(prepared, intent);
-        self.resume_at(committed, intent);
     }
 
     /// Puts back a committed intent that [`Self::pop`] gave out, and that has another turn at `at`.
     pub fn resume_at(&mut self, at: Timestamp, intent: SlabHandle) {
-        self.insert(at, Placed { handle: intent, is_committed: true });
+        self.insert(at, intent);
     }
 
     pub fn abort(&mut self, prepared: Timestamp, intent: SlabHandle, action: &Action) {
@@ -173,6 +169,7 @@ impl<W> Timeline<W> {
     }
 
     /// Accounts for a committed intent that [`Self::pop`] gave out, and that is now in the row.
+    #[inline]
     pub fn settled(&mut self, action: &Action) {
         self.escrow.remove_intent(action, true);
     }
@@ -184,21 +181,27 @@ impl<W> Timeline<W> {
     }
 
     /// Takes the first slot, unless it is undecided, or is an intent and there is no `room` for it.
-    pub fn pop(&mut self, room: bool) -> Option<(Timestamp, Slot<W>)> {
+    #[inline]
+    pub fn pop(
+        &mut self,
+        room: bool,
+        is_committed: impl Fn(SlabHandle) -> bool,
+    ) -> Option<(Timestamp, Slot<W>)> {
         if self.waiters.first().is_some_and(|((at, _), _)| !self.has_intent_by(*at)) {
             return self.waiters.pop_first().map(|((at, _), waiter)| (at, Slot::Waiting(waiter)));
         }
-        if !room || self.blocker().is_some() {
+        if !room || self.blocker(is_committed).is_some() {
             return None;
         }
-        self.intents.pop_first().map(|((at, _), intent)| (at, Slot::Committed(intent.handle)))
+        self.intents.pop_first().map(|((at, _), intent)| (at, Slot::Committed(intent)))
     }
 
-    /// Takes the first slot if it is another commit at `at`. It belongs in the same version as the
-    /// commit that [`Self::pop`] just gave out.
+    /// Takes the first intent if it is at `at`, where [`Self::pop`] has just given one out. So it has committed too, and
+    /// belongs in the same version.
+    #[inline]
     pub fn pop_tied(&mut self, at: Timestamp) -> Option<SlabHandle> {
-        self.intents.first().filter(|((first, _), intent)| *first == at && intent.is_committed)?;
-        self.intents.pop_first().map(|(_, intent)| intent.handle)
+        self.intents.first().filter(|((first, _), _)| *first == at)?;
+        self.intents.pop_first().map(|(_, intent)| intent)
     }
 
     /// Takes out the waiters in a span of timestamps that `chosen` accepts.
@@ -211,7 +214,8 @@ impl<W> Timeline<W> {
     }
 
     /// Puts an intent at the first number for ties that is free.
-    fn insert(&mut self, at: Timestamp, intent: Placed) {
+    #[inline]
+    fn insert(&mut self, at: Timestamp, intent: SlabHandle) {
         for tie in 0..MAX_TIED {
             if self.intents.try_insert((at, tie), intent) {
                 return;
@@ -223,7 +227,7 @@ impl<W> Timeline<W> {
 
     /// Takes an undecided intent out of the order. The escrow still counts it.
     pub fn remove_pending(&mut self, prepared: Timestamp, intent: SlabHandle) {
-        let is_it = |placed: &Placed| placed.handle == intent && !placed.is_committed;
+        let is_it = |placed: &SlabHandle| *placed == intent;
         let was_there = (0..MAX_TIED).any(|tie| self.intents.remove_if((prepared, tie), is_it));
         assert!(was_there, "{intent:?} is no undecided intent at {prepared}");
     }

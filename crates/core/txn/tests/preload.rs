@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use tally_storage::Answer;
-use tally_txn::{Caller, Effect, LeaseGuard, Locks, Origin, Tenure, TimestampAllocator};
+use tally_storage::{Answer, RecordFilter};
+use tally_txn::{
+    Caller, Effect, LeaseGuard, Locks, Origin, Tenure, TenureInput, TimestampAllocator,
+};
 use tally_types::*;
 
 const CALLER: Caller = Caller::new(Origin::Client(1), CallId(1));
@@ -110,6 +112,24 @@ fn misses_pay_for_pages_as_far_as_there_is_room_until_the_span_ends() {
     assert_eq!(range.next_page(ROOM).unwrap().0, Position::of(key(3)));
     range.give_page(&[3, 4], None);
     assert_eq!((range.read(4), range.next_page(ROOM)), (Some(5), None));
+}
+
+#[test]
+fn a_page_that_could_not_be_read_is_asked_for_again() {
+    struct NoFilter;
+    impl RecordFilter for NoFilter {
+        fn is_absent(&self, _: &Key) -> bool {
+            false
+        }
+    }
+
+    let mut range = Range::after_misses(Span::of_prefix(1), 128);
+    let page = range.next_page(1024).unwrap();
+    for expected in [Some(page), None] {
+        range.tenure.enqueue(TenureInput::PreloadFailed);
+        range.tenure.run(&mut guard(&mut range.timestamps, range.now), &NoFilter);
+        assert_eq!(range.next_page(1024), expected, "misses pay for each try");
+    }
 }
 
 #[test]

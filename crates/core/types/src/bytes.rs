@@ -27,11 +27,29 @@ const ONES: usize = u8::MAX as usize;
 #[derive(Clone, PartialEq, Eq)]
 pub struct SmallBytes<const N: usize>(Kept<N>);
 
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, Eq)]
 enum Kept<const N: usize> {
     Inline(u8, [u8; N]),
     /// Always longer than `N`.
     Heap(Arc<[u8]>),
+}
+
+impl<const N: usize> PartialEq for Kept<N> {
+    /// Compares in pieces, since comparing whole arrays would take a call.
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Inline(length, ours), Self::Inline(other_length, theirs)) => {
+                const { assert!(N >= 16) };
+                let mut pieces = ours.as_chunks::<16>().0.iter().zip(theirs.as_chunks::<16>().0);
+                length == other_length
+                    && pieces.all(|(ours, theirs)| ours == theirs)
+                    && ours.last_chunk::<16>() == theirs.last_chunk::<16>()
+            }
+            (Self::Heap(ours), Self::Heap(theirs)) => ours == theirs,
+            _ => false,
+        }
+    }
 }
 
 impl<const N: usize> SmallBytes<N> {

@@ -5,157 +5,209 @@
 //! kept its handle reaches it without hashing a key.
 
 use std::{
-    hash::{BuildHasher, Hash},
+    hash::Hash,
     ops::{Index, IndexMut},
 };
 
-use hashbrown::HashTable;
 use slab::Slab;
 
-use crate::{FixedState, prefetch};
+use crate::{HashIndex, ShortHash, prefetch};
 
 /// The place of an entry in a [`SlabMap`]. Once the entry is removed, another may get its handle.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SlabHandle(u32);
 
 /// A hash map whose entries stay in place, and can also be reached by their [handles](SlabHandle).
 #[derive(Debug)]
 pub struct SlabMap<K, V> {
-    entries: Slab<(K, V)>,
-    /// The hash of each entry's key is kept here, so that the index can grow without the entries.
-    index: HashTable<(u32, SlabHandle)>,
+    /// Unlike a [`Slab`]'s, these can be made and dropped where they lie, with no copy.
+    entries: Vec<Option<Entry<K, V>>>,
+    vacant: Vec<SlabHandle>,
+    index: HashIndex,
+}
+
+#[derive(Debug)]
+struct Entry<K, V> {
+    hash: ShortHash,
+    key: K,
+    value: V,
 }
 
 impl<K, V> Default for SlabMap<K, V> {
     fn default() -> Self {
-        Self { entries: Slab::new(), index: HashTable::new() }
+        Self { entries: Vec::new(), vacant: Vec::new(), index: HashIndex::default() }
     }
 }
 
-fn hash(key: &impl Hash) -> u32 {
-    FixedState::default().hash_one(key) as u32
-}
-
-/// The index uses both ends of a 64-bit hash.
-fn widen(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
-}
+const IS_VACANT: &str = "the entry has been removed";
 
 impl<K: Hash + Eq, V> SlabMap<K, V> {
     /// How many entries there are.
+    #[inline]
     pub fn len(&self) -> usize {
-        self.entries.len()
+        self.entries.len() - self.vacant.len()
     }
 
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
-    }
-
-    /// Hashes a key, so that its entry can be prefetched with little more work.
-    pub fn begin_lookup(&self, key: &K) -> SlabLookup<'_, K, V> {
-        SlabLookup { map: self, hash: hash(key) }
+        self.len() == 0
     }
 
     /// The handle of the entry with this key.
+    #[inline]
     pub fn find(&self, key: &K) -> Option<SlabHandle> {
-        let hash = hash(key);
-        let is_it = |(its_hash, handle): &_| *its_hash == hash && self.key(*handle) == key;
-        self.index.find(widen(hash), is_it).map(|(_, handle)| *handle)
+        self.find_hashed(ShortHash::of(key), key)
+    }
+
+    /// The same, given the key's hash.
+    #[inline]
+    pub fn find_hashed(&self, hash: ShortHash, key: &K) -> Option<SlabHandle> {
+        self.index.find(hash, |number| self.key(SlabHandle(number)) == key).map(SlabHandle)
     }
 
     /// Adds an entry, whose key must be new.
     #[inline]
     pub fn insert(&mut self, key: K, value: V) -> SlabHandle {
-        let hash = hash(&key);
-        let handle =
-            SlabHandle(self.entries.insert((key, value)).try_into().expect("it is bounded"));
-        self.index.insert_unique(widen(hash), (hash, handle), |(hash, _)| widen(*hash));
+        self.insert_with(ShortHash::of(&key), || (key, value))
+    }
+
+    /// The same, given the key's hash. The entry is made in its place.
+    #[inline(always)]
+    pub fn insert_with(&mut self, hash: ShortHash, make: impl FnOnce() -> (K, V)) -> SlabHandle {
+        let handle = self.vacant.pop().unwrap_or_else(|| self.grow());
+        self.index.insert(hash, handle.0);
+        let place @ None = &mut self.entries[handle.0 as usize] else { panic!("it is not vacant") };
+        place.get_or_insert_with(|| {
+            let (key, value) = make();
+            Entry { hash, key, value }
+        });
+        handle
+    }
+
+    #[cold]
+    fn grow(&mut self) -> SlabHandle {
+        let handle = SlabHandle(self.entries.len().try_into().expect("it is bounded"));
+        self.entries.push(None);
         handle
     }
 
     /// Removes an entry, which must be there.
     #[inline]
     pub fn remove(&mut self, handle: SlabHandle) -> (K, V) {
-        let indexed = self.index.find_entry(widen(hash(self.key(handle))), |it| it.1 == handle);
-        indexed.expect("every entry is in the index").remove();
-        self.entries.remove(handle.0 as usize)
+        let Entry { key, value, .. } = self.vacate(handle).take().expect(IS_VACANT);
+        (key, value)
     }
 
-    fn key(&self, handle: SlabHandle) -> &K {
-        &self.entries[handle.0 as usize].0
+    /// The same, and drops it.
+    #[inline]
+    pub fn discard(&mut self, handle: SlabHandle) {
+        *self.vacate(handle) = None;
     }
 
-    /// The entry that has this handle now, if any does.
-    pub fn get(&self, handle: SlabHandle) -> Option<&(K, V)> {
-        self.entries.get(handle.0 as usize)
+    #[inline]
+    fn vacate(&mut self, handle: SlabHandle) -> &mut Option<Entry<K, V>> {
+        self.index.remove(self.hash(handle), handle.0);
+        self.vacant.push(handle);
+        &mut self.entries[handle.0 as usize]
     }
 
-    /// As [`Self::get`].
-    pub fn get_mut(&mut self, handle: SlabHandle) -> Option<(&K, &mut V)> {
-        self.entries.get_mut(handle.0 as usize).map(|(key, value)| (&*key, value))
+    /// The entries, in an order that is the same in every run.
+    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
+        let by_slab = self.is_dense().then(|| self.entries.iter().flatten());
+        let by_index =
+            (!self.is_dense()).then(|| self.index.iter().map(|it| self.entry(SlabHandle(it))));
+        let entries = by_slab.into_iter().flatten().chain(by_index.into_iter().flatten());
+        entries.map(|entry| (&entry.key, &entry.value))
+    }
+
+    /// Visits the entries, in the order of [`Self::iter`].
+    pub fn for_each_mut(&mut self, mut visit: impl FnMut(&K, &mut V)) {
+        let is_dense = self.is_dense();
+        let mut visit = |entry: &mut Entry<K, V>| visit(&entry.key, &mut entry.value);
+        if is_dense {
+            return self.entries.iter_mut().flatten().for_each(visit);
+        }
+        for number in self.index.iter() {
+            visit(self.entries[number as usize].as_mut().expect(IS_VACANT));
+        }
     }
 
     /// Whether to go over the entries by the slab, which reads memory in order. The index is slower,
     /// but it shrinks even when the slab cannot.
     fn is_dense(&self) -> bool {
-        self.entries.capacity() <= roomy(self.len())
-    }
-
-    /// The entries, in an order that is the same in every run.
-    pub fn iter(&self) -> impl Iterator<Item = &(K, V)> {
-        let by_slab = self.is_dense().then(|| self.entries.iter().map(|(_, entry)| entry));
-        let by_index = (!self.is_dense())
-            .then(|| self.index.iter().map(|(_, handle)| &self.entries[handle.0 as usize]));
-        by_slab.into_iter().flatten().chain(by_index.into_iter().flatten())
-    }
-
-    /// Visits the entries, in the order of [`Self::iter`].
-    pub fn for_each_mut(&mut self, mut visit: impl FnMut(&K, &mut V)) {
-        if self.is_dense() {
-            return self.entries.iter_mut().for_each(|(_, (key, value))| visit(key, value));
-        }
-        for (_, handle) in &self.index {
-            let (key, value) = &mut self.entries[handle.0 as usize];
-            visit(key, value);
-        }
+        self.entries.len() <= roomy(self.len())
     }
 
     /// The values, in no useful order.
     pub fn into_values(self) -> impl Iterator<Item = V> {
-        self.entries.into_iter().map(|(_, (_, value))| value)
+        self.entries.into_iter().flatten().map(|entry| entry.value)
     }
 
     /// Gives back the room of a pile of entries that has gone.
     pub fn shrink(&mut self) {
-        self.index.shrink_to(roomy(self.len()), |(hash, _)| widen(*hash));
-        shrink_slab(&mut self.entries);
-    }
-}
-
-/// A look-up in a [`SlabMap`] that has yet to touch the map's memory.
-#[derive(Debug)]
-pub struct SlabLookup<'a, K, V> {
-    map: &'a SlabMap<K, V>,
-    hash: u32,
-}
-
-impl<K, V> SlabLookup<'_, K, V> {
-    /// Reads the index, and prefetches the entry if there seems to be one.
-    #[inline]
-    pub fn prefetch(&self) {
-        if let Some((_, handle)) = self.map.index.find(widen(self.hash), |it| it.0 == self.hash) {
-            self.map.prefetch(*handle);
+        self.index.shrink();
+        if self.entries.capacity() > roomy(self.len()) * 4 {
+            let end = self.index.iter().max().map_or(0, |last| last + 1);
+            self.entries.truncate(end as usize);
+            self.entries.shrink_to_fit();
+            self.vacant.retain(|handle| handle.0 < end);
+            // New entries take the lowest places, so that the highest come free.
+            self.vacant.sort_by(|a, b| b.cmp(a));
+            self.vacant.shrink_to_fit();
         }
     }
 }
 
 impl<K, V> SlabMap<K, V> {
+    #[inline]
+    fn entry(&self, handle: SlabHandle) -> &Entry<K, V> {
+        self.entries[handle.0 as usize].as_ref().expect(IS_VACANT)
+    }
+
+    /// The key of an entry, which must be there.
+    #[inline]
+    pub fn key(&self, handle: SlabHandle) -> &K {
+        &self.entry(handle).key
+    }
+
+    /// That key's hash.
+    #[inline]
+    pub fn hash(&self, handle: SlabHandle) -> ShortHash {
+        self.entry(handle).hash
+    }
+
+    /// The entry that has this handle now, if any does.
+    #[inline]
+    pub fn get(&self, handle: SlabHandle) -> Option<(&K, &V)> {
+        self.entries.get(handle.0 as usize)?.as_ref().map(|entry| (&entry.key, &entry.value))
+    }
+
+    /// As [`Self::get`].
+    #[inline]
+    pub fn get_mut(&mut self, handle: SlabHandle) -> Option<(&K, &mut V)> {
+        let entry = self.entries.get_mut(handle.0 as usize)?.as_mut()?;
+        Some((&entry.key, &mut entry.value))
+    }
+
     /// Prefetches the entry that has this handle now, if any does.
     #[inline]
     pub fn prefetch(&self, handle: SlabHandle) {
         if let Some(entry) = self.entries.get(handle.0 as usize) {
             prefetch(entry);
+        }
+    }
+
+    /// Prefetches the part of the index that a key with this hash needs.
+    #[inline]
+    pub fn prefetch_index(&self, hash: ShortHash) {
+        self.index.prefetch(hash);
+    }
+
+    /// Reads the index, and prefetches the entry if there seems to be one.
+    #[inline]
+    pub fn prefetch_entry(&self, hash: ShortHash) {
+        if let Some(number) = self.index.find(hash, |_| true) {
+            self.prefetch(SlabHandle(number));
         }
     }
 }
@@ -175,14 +227,16 @@ fn roomy(len: usize) -> usize {
 impl<K, V> Index<SlabHandle> for SlabMap<K, V> {
     type Output = V;
 
+    #[inline]
     fn index(&self, handle: SlabHandle) -> &V {
-        &self.entries[handle.0 as usize].1
+        &self.entry(handle).value
     }
 }
 
 impl<K, V> IndexMut<SlabHandle> for SlabMap<K, V> {
+    #[inline]
     fn index_mut(&mut self, handle: SlabHandle) -> &mut V {
-        &mut self.entries[handle.0 as usize].1
+        &mut self.entries[handle.0 as usize].as_mut().expect(IS_VACANT).value
     }
 }
 
@@ -201,5 +255,6 @@ mod tests {
         assert_eq!((map.find(&77), map.find(&78)), (Some(handles[77]), None));
         assert_eq!((map[handles[77]], map.iter().count()), (154, 1));
         assert!(map.entries.capacity() < 100 && map.index.capacity() < 1000);
+        assert_eq!((map.insert(5, 0), map.len()), (handles[0], 2));
     }
 }

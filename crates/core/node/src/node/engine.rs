@@ -177,7 +177,9 @@ impl Node {
             (Job::Preload(id), page @ Answer::Scanned { .. }) => {
                 self.with(id.range, |replica, host| replica.loaded(id, Key::default(), page, host));
             }
-            (Job::Preload(_), _) => {}
+            (Job::Preload(id), _) => {
+                self.with(id.range, |replica, host| replica.preload_failed(id, host));
+            }
             (Job::Read(read), answer) => self.finish_read(*read, answer),
             (Job::Measure(shape), Answer::Size(size))
                 if self.replicas.unchanged(shape).is_some() =>

@@ -324,6 +324,11 @@ impl Replica {
         }
     }
 
+    /// Tells a tenure that its page of rows could not be read. Nothing waits for such a page.
+    pub fn preload_failed(&mut self, id: TenureId, host: &mut Host) {
+        self.deliver(id, TenureInput::PreloadFailed, host);
+    }
+
     fn deliver(&mut self, id: TenureId, input: TenureInput, host: &mut Host) {
         if let Some(leader) = self.leader_of(id) {
             leader.enqueue(input, host);

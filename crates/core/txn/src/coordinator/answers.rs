@@ -35,6 +35,7 @@ pub(super) fn reply_no_record(reply: Effect, guard: &LeaseGuard, out: &mut Outbo
 
 /// Every reply that shows a record goes through commit wait, whether it is for the first caller, a
 /// duplicate or a look-up.
+#[inline]
 pub(super) fn answer(caller: Caller, want: &Want, record: Option<&Record>) -> Effect {
     let (response, revealed) = match want {
         Want::Decision(attempt) => (Response::Decision(decision(*attempt, record)), None),

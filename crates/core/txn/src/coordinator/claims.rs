@@ -22,7 +22,7 @@
 use std::sync::Arc;
 
 use tally_types::{
-    Attempt, Key, RankedOp, SlabHandle,
+    Attempt, Key, RankedOp, ShortHash, SlabHandle,
     testhooks::{Bug, planted, reached},
 };
 
@@ -91,7 +91,7 @@ impl Coordinator {
             for Waiting { caller, want, .. } in self.open.remove(handle).1.waiting {
                 out.effects.push((index, answer(caller, &want, Some(&record))));
             }
-            self.recent_order.push_back((index, self.recent.insert(id, (record, index))));
+            self.recent.add((ShortHash::of(&id), id), record, index, self.written);
         }
     }
 

@@ -43,6 +43,15 @@ pub(super) struct Plan {
 }
 
 impl Plan {
+    /// That of an id which has met no contention, for the coordinator of `span`.
+    #[inline]
+    pub fn usual(transaction: &Transaction, span: &Bounds) -> Self {
+        let first = &transaction.ops[0];
+        let leads =
+            span.contains_key(&first.key) || is_precondition(first) || transaction.is_sweep();
+        Self { first_op: leads.then_some(0), ..Self::default() }
+    }
+
     /// What the row of the operation `number` is told. `is_alone` says that no other row has been
     /// asked yet.
     pub fn priority(self, ops: &[Op], number: u32, is_alone: bool) -> Priority {
@@ -98,14 +107,12 @@ impl Contention {
         // A sweep's other rows cannot be asked until its first has measured the amount.
         let contended =
             self.first_op.filter(|op| (*op as usize) < ops.len() && !transaction.is_sweep());
-        let leads =
-            span.contains_key(&ops[0].key) || is_precondition(&ops[0]) || transaction.is_sweep();
         // An attempt is promoted once no order of its rows can help, and a sweep has only one order.
         let is_promoted = self.exclusions > u8::from(!transaction.is_sweep());
         let probed = self.excluded_op.filter(|op| {
             transaction.is_sweep() && self.exclusions > 1 && (*op as usize) < ops.len()
         });
-        let first_op = probed.or(contended).or(leads.then_some(0));
+        let first_op = probed.or(contended).or(Plan::usual(transaction, span).first_op);
         // A transfer keeps its age, or it could be turned away for ever. An attempt that may wait
         // with intents does not, since it is the younger that may wait, unless it is promoted.
         let since = self.since.filter(|_| is_promoted || never_waits_with_intents(ops));

@@ -117,11 +117,12 @@ pub(super) struct Round {
 
 impl Round {
     /// Starts an attempt. `stamped` is a timestamp that was taken for it, and not yet used.
+    #[inline]
     pub fn start(
         open: SlabHandle,
         transaction: Arc<Transaction>,
         stamped: Option<Timestamp>,
-        contention: &Contention,
+        contention: Option<&Contention>,
         context: &mut CoordinatorContext,
     ) -> Self {
         let CoordinatorContext { span, rows, guard, .. } = context;
@@ -130,7 +131,10 @@ impl Round {
         let stamped = stamped.filter(|stamped| *stamped > floor);
         let began = stamped.unwrap_or_else(|| guard.timestamps.stamp(guard.clock.latest, floor));
         let attempt = guard.timestamps.attempt(began);
-        let plan = contention.plan(&transaction, began, span);
+        let plan = match contention {
+            Some(contention) => contention.plan(&transaction, began, span),
+            None => Plan::usual(&transaction, span),
+        };
         let mut round = Self {
             attempt,
             open,
@@ -430,6 +434,12 @@ impl Round {
 
     pub fn transaction(&self) -> &Transaction {
         self.subject.transaction()
+    }
+
+    /// The transaction, unless it is an earlier tenure's.
+    #[inline]
+    pub fn running(&self) -> Option<&Transaction> {
+        if let Subject::Transaction(transaction) = &self.subject { Some(transaction) } else { None }
     }
 
     /// Goes through the phases, up to one that has to wait for a vote.

@@ -25,7 +25,7 @@ impl Rows {
     /// The ids that have claims' intents.
     pub fn claimed_ids(&self) -> impl Iterator<Item = &Key> {
         let claims = self.intents.iter().filter(|(_, state)| state.intent.action.is_claim());
-        claims.map(|((_, id), _)| id)
+        claims.map(|((_, row), _)| &self.cache[*row].key)
     }
 
     /// As [`Self::resolve`], for a claim that has its intent.
@@ -46,7 +46,7 @@ impl Rows {
             // A recovery may still ask for the intent.
             Decision::ImplicitCommit(_) => {}
             Decision::Refuse(_) => {
-                let handle = self.intents.find(&(attempt, id.clone())).expect("it has its intent");
+                let handle = self.find_intent(id, attempt).expect("it has its intent");
                 self.intents[handle].query_refusal(id, attempt, out);
             }
         }
@@ -62,7 +62,7 @@ impl Rows {
         ending: Option<(Timestamp, Outcome)>,
         out: &mut Outbox,
     ) {
-        let Some(handle) = self.intents.find(&(attempt, id.clone())) else { return };
+        let Some(handle) = self.find_intent(id, attempt) else { return };
         let (_, state) = self.intents.remove(handle);
         let (prepared, row) = (state.intent.prepared, self.cache.get(id));
         let row = row.expect("a row with an intent stays cached");
@@ -77,7 +77,8 @@ impl Rows {
         if let Some((at, outcome)) = ending.filter(|(at, _)| *at >= prepared) {
             let memo = state.intent.action.claimed_memo().expect("it is a claim").clone();
             let record = Record { timestamp: at, attempt, outcome, memo };
-            out.claimed.push(out.redo.record(id.clone(), record, None));
+            out.redo.record(id, &record, None);
+            out.claimed.push((id.clone(), record));
 
             // Rival claims must ask again, and will then meet the record.
             for waiter in row.timeline().withdraw(ALWAYS, |_| true) {

@@ -49,26 +49,25 @@ impl Rows {
         }
 
         let Self { intents, cache, .. } = self;
-        let writes = intents.iter().filter(|((attempt, key), state)| {
+        let writes = intents.iter().filter(|((attempt, row), state)| {
             let intent = &state.intent;
             let matters =
                 intent.action != Action::Check && intent.prepared <= at && !state.is_settled();
-            matters && Some(*attempt) != own && scan.span.contains_key(key)
+            matters && Some(*attempt) != own && scan.span.contains_key(&cache[*row].key)
         });
-        let undecided = writes.filter(|((_, key), _)| {
-            cache.get(key).expect("a row with an intent stays cached").timeline().blocks(at)
-        });
+        let undecided = writes
+            .filter(|((_, row), _)| cache[*row].timeline.as_ref().is_some_and(|it| it.blocks(at)));
         // Wait for the newest intent. By the time that it has settled, most of the others have.
-        let Some(((_, key), _)) = undecided.max_by_key(|(_, state)| state.intent.prepared) else {
+        let Some((&(_, row), _)) = undecided.max_by_key(|(_, state)| state.intent.prepared) else {
             return out.once_durable(Effect::ReadHistorical(caller, HistoricalRead::Scan(scan)));
         };
         if self.waiters >= MAX_WAITERS {
             return out.reject(caller, Rejection::Overloaded(Overload::RangeWaiters));
         }
         reached("scan waits for an intent");
-        let timeline = cache.get(key).expect("it was just looked at").timeline();
+        let (key, timeline) = (cache[row].key.clone(), cache[row].timeline());
         if own.is_some_and(|it| it < timeline.youngest || timeline.oldest_promoted().is_some()) {
-            self.scans_behind_younger.push_back((guard.uptime, key.clone(), at));
+            self.scans_behind_younger.push_back((guard.uptime, key, at));
         }
         self.waiters += 1;
         timeline.wait(at, Waiter { since, work: Work::Scan(caller, scan) });

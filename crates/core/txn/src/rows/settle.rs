@@ -8,16 +8,17 @@
 
 use std::{mem, time::Duration};
 
+use tally_storage::Change;
 use tally_types::{
-    Action, Attempt, Decision, Head, Key, ProtocolRequest, Rejection, Set, SlabHandle, SlabMap,
-    Timestamp, Uptime, Value, Version, Vote, is_collected, testhooks::reached,
+    Action, Attempt, Decision, Head, Key, ProtocolRequest, Rejection, Set, SlabHandle, Timestamp,
+    Uptime, Value, Version, Vote, is_collected, testhooks::reached,
 };
 
 use super::{
-    INTENT_WAIT_TIMEOUT, Rows,
-    cache::Cached,
+    INTENT_WAIT_TIMEOUT, Indexes, Intents, Rows,
+    cache::{Cached, RowId},
     contention::Closing,
-    recent::Link,
+    recent::{Link, Recent},
     stragglers::Firmness,
     work::{Waiter, Work},
 };
@@ -26,7 +27,7 @@ use crate::{
     escrow::Escrow,
     locks::{Intent, LockNumber},
     outbox::{Asked, Outbox},
-    row::{Judgement, judge},
+    row::{Judgement, add_to_plain, is_plain, judge},
     timeline::{ALWAYS, Slot, Timeline},
 };
 
@@ -91,16 +92,24 @@ impl IntentState {
         }
     }
 
+    /// Whether it lies at its commit timestamp in its row's timeline.
+    #[inline]
+    pub(super) fn may_settle(&self) -> bool {
+        self.place == Place::Committed
+    }
+
     pub fn is_settled(&self) -> bool {
         self.place == Place::Settled
     }
 
     /// Whether an earlier tenure settled it, given that it committed `at`. A sequence's turns are judged one by one.
+    #[inline]
     fn was_settled(&self, head: &Head, at: Timestamp) -> bool {
         at <= head.written && self.intent.action.turns().is_empty()
     }
 
     /// Has its timeline stop counting it as the undecided intent of a promoted attempt.
+    #[inline]
     fn demote(&mut self, row: &mut Cached) {
         if mem::take(&mut self.is_promoted) {
             row.timeline().remove_promoted();
@@ -108,6 +117,7 @@ impl IntentState {
     }
 
     /// Has the row's escrow count on it, since it has committed `at`.
+    #[inline]
     fn make_certain(&mut self, row: &mut Cached, at: Timestamp) {
         if !mem::replace(&mut self.is_certain, true) {
             row.timeline().escrow.commit(&self.intent.action);
@@ -123,6 +133,7 @@ impl IntentState {
         if self.was_settled(row.head.as_ref().expect("the row is loaded"), at) {
             reached("inherited intent had settled");
             row.timeline().abort(self.intent.prepared, handle, &self.intent.action);
+            row.timeline().settled_early += 1;
             self.place = Place::Settled;
             return;
         }
@@ -161,7 +172,7 @@ impl Rows {
         decision: Decision,
         out: &mut Outbox,
     ) {
-        let found = self.intents.find(&(attempt, key.clone()));
+        let found = self.find_intent(key, attempt);
         let Some(handle) = found.filter(|it| self.intents[*it].status != Status::Committed) else {
             // If the attempt's write is still queued, admitting it would only block others.
             if let Some(write) = self.queues.leave(key, attempt) {
@@ -171,15 +182,15 @@ impl Rows {
             }
             return;
         };
-        let state = &mut self.intents[handle];
+        let (&(_, row), state) = self.intents.get_mut(handle).expect("it was just found");
         if state.is_promoted {
-            state.demote(self.cache.get(key).expect("a row with an intent stays cached"));
+            state.demote(&mut self.cache[row]);
         }
         if state.intent.action.is_claim() {
             return self.resolve_claim(guard, key, attempt, decision, out);
         }
-        if self.decide(key, handle, decision, out) {
-            self.advance(guard, key, out);
+        if self.decide(handle, decision, out) {
+            self.advance_row(guard, (key, row), out);
         }
     }
 
@@ -187,12 +198,12 @@ impl Rows {
     #[inline]
     pub(super) fn decide(
         &mut self,
-        key: &Key,
         handle: SlabHandle,
         decision: Decision,
         out: &mut Outbox,
     ) -> bool {
-        let state = &mut self.intents[handle];
+        let (&(_, row), state) = self.intents.get_mut(handle).expect("the intent is there");
+        let row = &mut self.cache[row];
         // An intent above its own commit timestamp is a late copy of a prepare that has already
         // settled. It is dropped, as if it had aborted.
         let committed = match decision {
@@ -212,7 +223,7 @@ impl Rows {
                 Decision::Refuse(at) => at,
                 Decision::Abort => Timestamp::ZERO,
             };
-            self.drop_intent(key, handle, floor, out);
+            self.drop_intent(handle, floor, out);
             return true;
         };
         let is_recorded = matches!(decision, Decision::Commit(_));
@@ -222,7 +233,6 @@ impl Rows {
         }
         let is_pending = state.place == Place::Pending;
         if is_pending {
-            let row = self.cache.get(key).expect("a row with an intent stays cached");
             match &row.head {
                 // Only the head can tell whether it has settled. See `Self::loaded`.
                 None => return false,
@@ -237,11 +247,13 @@ impl Rows {
         }
         match state.place {
             Place::Aside if is_recorded => {
-                self.drop_intent(key, handle, at, out);
+                self.drop_intent(handle, at, out);
                 return true;
             }
             Place::Settled if is_recorded => {
+                row.timeline().settled_early -= 1;
                 out.redo.locks.remove(self.intents.remove(handle).1.lock);
+                return true;
             }
             _ => {}
         }
@@ -249,9 +261,10 @@ impl Rows {
     }
 
     /// Removes an intent that leaves no version. Its row must not change at or below `floor`.
-    fn drop_intent(&mut self, key: &Key, handle: SlabHandle, floor: Timestamp, out: &mut Outbox) {
-        let (_, IntentState { intent, lock, place, is_certain, .. }) = self.intents.remove(handle);
-        let row = self.cache.get(key).expect("a row with an intent stays cached");
+    fn drop_intent(&mut self, handle: SlabHandle, floor: Timestamp, out: &mut Outbox) {
+        let ((_, row), IntentState { intent, lock, place, is_certain, .. }) =
+            self.intents.remove(handle);
+        let row = &mut self.cache[row];
         row.floor = row.floor.max(floor);
         out.redo.log_timestamp(floor);
         match place {
@@ -265,14 +278,15 @@ impl Rows {
 
     /// Notes that a `QueryDecision` got no answer, so that it is sent again.
     pub fn unanswered(&mut self, key: Key, attempt: Attempt) {
-        let state = self.intents.find(&(attempt, key)).map(|it| &mut self.intents[it]);
+        let state = self.find_intent(&key, attempt).map(|it| &mut self.intents[it]);
         if let Some(state) = state.filter(|state| state.status == Status::Queried) {
             state.status = Status::Undecided;
         }
     }
 
     pub fn loaded(&mut self, guard: &mut LeaseGuard, key: &Key, head: Head, out: &mut Outbox) {
-        let row = self.cache.get(key).expect("a loading row stays cached");
+        let id = self.cache.find(key).expect("a loading row stays cached");
+        let row = &mut self.cache[id];
         let written = head.written;
         if head.row.is_some() && !is_collected(key) {
             self.preload.note_miss();
@@ -280,14 +294,14 @@ impl Rows {
         assert!(row.head.replace(head).is_none(), "a row was loaded twice");
         let bytes = row.bytes();
         let inherited = Vec::from_iter(row.timeline.iter().flat_map(|it| it.intents()));
-        self.cache.weigh(key, bytes);
+        self.cache.weigh(id);
         for handle in inherited {
             let IntentState { status, firmness, .. } = self.intents[handle];
             if let (Status::Committed, Firmness::Committed(at)) = (status, firmness) {
-                self.decide(key, handle, Decision::Commit(at), out);
+                self.decide(handle, Decision::Commit(at), out);
             }
         }
-        self.advance(guard, key, out);
+        self.advance_row(guard, (key, id), out);
         // A transaction's limits do not count the old values of its keys, and it has no use for them.
         if is_collected(key)
             && bytes > MAX_KEPT_VALUE_BYTES
@@ -310,8 +324,25 @@ impl Rows {
 
     /// Moves a row on as far as it can go, and wakes what was waiting for that.
     pub(super) fn advance(&mut self, guard: &mut LeaseGuard, key: &Key, out: &mut Outbox) {
+        let row = self.cache.find(key).expect("a busy row stays cached");
+        self.advance_row(guard, (key, row), out);
+    }
+
+    #[inline]
+    fn advance_row(&mut self, guard: &mut LeaseGuard, (key, row): (&Key, RowId), out: &mut Outbox) {
+        let woken = self.settle(row, out);
+        if !woken.is_empty() {
+            self.wake(guard, key, woken, out);
+        }
+        if self.queues.len() > 0 {
+            self.serve_closed_queue(guard, key, out);
+        }
+    }
+
+    #[inline(never)]
+    fn wake(&mut self, guard: &mut LeaseGuard, key: &Key, woken: Vec<Waiter>, out: &mut Outbox) {
         let mut queued = Vec::new();
-        for Waiter { since, work } in self.settle(key, out) {
+        for Waiter { since, work } in woken {
             match work {
                 Work::Read(_) => unreachable!("a read is answered on the way"),
                 Work::Scan(caller, scan) => self.scan(guard, caller, scan, since, out),
@@ -326,53 +357,28 @@ impl Rows {
                 self.retry(guard, write, Closing::Always, out);
             }
         }
-        self.serve_closed_queue(guard, key, out);
     }
 
     /// Works through a row's timeline, up to its first undecided intent. Returns the waiters that
     /// were not answered on the way, to be tried against all that has settled by then.
-    fn settle(&mut self, key: &Key, out: &mut Outbox) -> Vec<Waiter> {
-        let mut woken = Vec::new();
-        let row = self.cache.get(key).expect("a busy row stays cached");
+    fn settle(&mut self, id: RowId, out: &mut Outbox) -> Vec<Waiter> {
+        let (row, mut woken, mut may_have_grown) = (&mut self.cache[id], Vec::new(), false);
+        let (key, intents) = (&row.key, &mut self.intents);
         let (Some(head), Some(timeline)) = (&mut row.head, &mut row.timeline) else { return woken };
-        while let Some((at, slot)) = timeline.pop(!out.redo.is_full()) {
+        while let Some((at, slot)) =
+            timeline.pop(!out.redo.is_full(), |it| intents[it].may_settle())
+        {
             let waiter = match slot {
                 Slot::Waiting(waiter) => waiter,
                 Slot::Committed(first) => {
                     if let Some(soon) = timeline.soon_to_settle() {
-                        self.intents.prefetch(soon);
+                        intents.prefetch(soon);
                     }
-                    let (before, mut version) = (head.clone(), None::<Version>);
-                    let (mut next, mut sole_addition) = (Some(first), None);
-                    while let Some(handle) = next {
-                        let Intent { prepared, ref action, .. } = self.intents[handle].intent;
-                        let is_turn = !action.turns().is_empty();
-                        let is_addition = matches!(action, Action::Add(_));
-                        let (action, id, lock) = take_due(&mut self.intents, handle, at, timeline);
-                        next = timeline.pop_tied(at);
-                        match lock {
-                            Some(lock) if is_addition && version.is_none() && next.is_none() => {
-                                sole_addition = Some((lock, prepared));
-                            }
-                            Some(lock) => out.redo.locks.remove(lock),
-                            None => {}
-                        }
-                        // An earlier tenure may have settled the first turns of a sequence.
-                        let later = if is_turn && at <= before.written {
-                            reached("turn settled before");
-                            None
-                        } else {
-                            self.indexes.perform(key, head, action, at, Some(id))
-                        };
-                        version = match (version, later) {
-                            (Some(earlier), Some(later)) => Some(earlier.tied_with(later)),
-                            (earlier, later) => earlier.or(later),
-                        };
-                    }
-                    if let Some(version) = version {
-                        assert!(before.written < at, "a row has one version for each timestamp");
-                        self.recent.keep(before, at, &mut row.before);
-                        out.redo.version(key, version, sole_addition);
+                    let (recent, link) = (&mut self.recent, &mut row.before);
+                    let mut step = Settling { key, head, timeline, intents, recent, link, at };
+                    if !step.add_alone(first, out) {
+                        step.perform_all(first, &mut self.indexes, out);
+                        may_have_grown = true;
                     }
                     out.redo.log_timestamp(at.max(head.written));
                     row.changed_in = out.redo.index_so_far();
@@ -416,8 +422,9 @@ impl Rows {
             done.youngest = Attempt::OLDEST;
             self.spare.push(done);
         }
-        let bytes = row.bytes();
-        self.cache.weigh(key, bytes);
+        if may_have_grown {
+            self.cache.weigh(id);
+        }
         woken
     }
 
@@ -428,7 +435,8 @@ impl Rows {
         self.contended.forget(now);
         self.indexes.sweep(now);
         let mut in_doubt = Set::default();
-        self.intents.for_each_mut(|(attempt, key), state| {
+        self.intents.for_each_mut(|(attempt, row), state| {
+            let key = &self.cache[*row].key;
             if state.status == Status::Undecided && now - state.since >= QUERY_DECISION_AFTER {
                 state.query_decision(key, *attempt, out);
             }
@@ -455,11 +463,87 @@ impl Rows {
     }
 }
 
+/// A row whose timeline has reached a commit `at` some timestamp, and is to get its version there.
+struct Settling<'a> {
+    key: &'a Key,
+    head: &'a mut Head,
+    timeline: &'a mut Timeline<Waiter>,
+    intents: &'a mut Intents,
+    recent: &'a mut Recent,
+    link: &'a mut Link,
+    at: Timestamp,
+}
+
+const ONE_VERSION: &str = "a row has one version for each timestamp";
+
+impl Settling<'_> {
+    /// A short cut for the leg of a plain transfer, which makes its version alone. Returns whether the intent was one.
+    #[inline]
+    fn add_alone(&mut self, handle: SlabHandle, out: &mut Outbox) -> bool {
+        let (IntentState { intent, lock, status, .. }, at) = (&self.intents[handle], self.at);
+        let (&Action::Add(delta), Some(row)) = (&intent.action, &mut self.head.row) else {
+            return false;
+        };
+        if *status != Status::Committed || !is_plain(row) || self.timeline.has_intent_by(at) {
+            return false;
+        }
+        let written = mem::replace(&mut self.head.written, at);
+        assert!(written < at, "{ONE_VERSION}");
+        self.recent.keep_total((written, row.total), at, self.link);
+        add_to_plain(row, delta);
+        if !out.redo.locks.remove_as_version(*lock, (self.key, intent.prepared, delta), (at, row)) {
+            let version = Version::new(self.head.clone(), delta, Some(intent.id.clone()));
+            out.redo.write(&Change::Version(self.key.clone(), version));
+        }
+        self.timeline.settled(&Action::Add(delta));
+        self.intents.discard(handle);
+        true
+    }
+
+    /// Performs the `first` intent and any that tie with it.
+    #[inline(never)]
+    fn perform_all(&mut self, first: SlabHandle, indexes: &mut Indexes, out: &mut Outbox) {
+        let Self { key, at, .. } = *self;
+        let (before, mut version) = (self.head.clone(), None::<Version>);
+        let (mut next, mut sole_addition) = (Some(first), None);
+        while let Some(handle) = next {
+            let Intent { prepared, ref action, .. } = self.intents[handle].intent;
+            let is_turn = !action.turns().is_empty();
+            let is_addition = matches!(action, Action::Add(_));
+            let (action, id, lock) = take_due(self.intents, handle, at, self.timeline);
+            next = self.timeline.pop_tied(at);
+            match lock {
+                Some(lock) if is_addition && version.is_none() && next.is_none() => {
+                    sole_addition = Some((lock, prepared));
+                }
+                Some(lock) => out.redo.locks.remove(lock),
+                None => {}
+            }
+            // An earlier tenure may have settled the first turns of a sequence.
+            let later = if is_turn && at <= before.written {
+                reached("turn settled before");
+                None
+            } else {
+                indexes.perform(key, self.head, action, at, Some(id))
+            };
+            version = match (version, later) {
+                (Some(earlier), Some(later)) => Some(earlier.tied_with(later)),
+                (earlier, later) => earlier.or(later),
+            };
+        }
+        if let Some(version) = version {
+            assert!(before.written < at, "{ONE_VERSION}");
+            self.recent.keep(before, at, self.link);
+            out.redo.version(key, version, sole_addition);
+        }
+    }
+}
+
 /// What a committed intent does at `at`, the id that causes it, and the lock to remove. The intent stays if it is
 /// part of a sequence and has a later turn, or if its record may not be durable yet.
 #[inline]
 fn take_due(
-    intents: &mut SlabMap<(Attempt, Key), IntentState>,
+    intents: &mut Intents,
     handle: SlabHandle,
     at: Timestamp,
     timeline: &mut Timeline<Waiter>,
@@ -467,6 +551,7 @@ fn take_due(
     let (state, mut turn) = (&mut intents[handle], None);
     if state.status != Status::Committed {
         timeline.settled(&state.intent.action);
+        timeline.settled_early += 1;
         state.place = Place::Settled;
         return (state.intent.action.clone(), state.intent.id.clone(), None);
     }

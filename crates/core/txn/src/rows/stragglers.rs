@@ -103,7 +103,7 @@ impl Rows {
         commit: Option<Timestamp>,
         out: &mut Outbox,
     ) {
-        let Some(handle) = self.intents.find(&(attempt, key.clone())) else {
+        let Some(handle) = self.find_intent(key, attempt) else {
             reached("revoked vote was only slow");
             self.stragglers.note_wait(Duration::MAX);
             return self.query_intent(caller, key, attempt, out);
@@ -133,7 +133,10 @@ impl Rows {
     /// Gets a row past the intent that holds it up, if that is overdue. Returns whether it did.
     fn pass_first(&mut self, guard: &mut LeaseGuard, key: &Key, out: &mut Outbox) -> bool {
         let Some(row) = self.cache.get(key).filter(|row| row.head.is_some()) else { return false };
-        let Some(handle) = row.timeline.as_ref().and_then(|it| it.blocker()) else { return false };
+        let may_settle = |handle| self.intents[handle].may_settle();
+        let Some(handle) = row.timeline.as_ref().and_then(|it| it.blocker(may_settle)) else {
+            return false;
+        };
         let (&(attempt, _), state) = self.intents.get_mut(handle).expect("it is in a timeline");
         if guard.uptime - state.since < self.stragglers.timeout() {
             return false;
@@ -146,7 +149,7 @@ impl Rows {
             (_, Firmness::Revocable) => {
                 reached("vote revoked");
                 self.bar(attempt, out);
-                self.decide(key, handle, Decision::Abort, out);
+                self.decide(handle, Decision::Abort, out);
             }
             (
                 Action::Add(_) | Action::AddBefore { .. } | Action::AddEach(_),

@@ -98,6 +98,11 @@ impl Rows {
         }
     }
 
+    /// Gives up on the page that was asked for. Further misses pay for another try.
+    pub fn preload_failed(&mut self) {
+        self.preload.asked = 0;
+    }
+
     pub fn warm_rows(&self) -> WarmRows {
         let heads = self.cache.small_heads(self.floor - USED_WITHIN).take(MAX_ROWS);
         WarmRows(heads.map(|(key, head)| (key.clone(), head.clone())).collect())

@@ -77,6 +77,7 @@ pub(crate) struct Reader {
 impl Reader {
     /// Answers for `at`, given that every intent at or below it has settled into `head`. With no
     /// head, the engine answers. With no index, a reader that needs one rebuilds its own.
+    #[inline(always)]
     pub(super) fn answer(
         self,
         key: &Key,
@@ -115,6 +116,7 @@ pub(crate) enum Writer {
 
 impl Writer {
     /// The id and attempt of the transaction that the operation is part of.
+    #[inline]
     pub(super) fn transaction(&self) -> Option<(&Key, Attempt)> {
         match self {
             Self::Alone(_) => None,
@@ -134,6 +136,7 @@ impl Writer {
             }
     }
 
+    #[inline]
     pub(super) fn priority(&self) -> Priority {
         match self {
             Self::Alone(_) => Priority { patience: Patience::Anyone, backdated_millis: 0 },
@@ -155,6 +158,7 @@ impl Writer {
     }
 
     /// Says that the row has the attempt's intent.
+    #[inline]
     pub(super) fn prepared(self, state: &IntentState, is_contended: bool, out: &mut Outbox) {
         let at = state.intent.prepared;
         out.redo.log_timestamp(at);
@@ -175,6 +179,7 @@ impl Writer {
     }
 
     /// Votes need no commit wait: the coordinator's reply has it.
+    #[inline]
     pub(super) fn vote(self, vote: Vote, out: &mut Outbox) {
         match self {
             Self::Alone(_) => unreachable!("a lone write has no vote"),

@@ -2,7 +2,7 @@
 
 use tally_storage::Change;
 use tally_types::{
-    Op, Overload, Rejection, Timestamp, Uptime, Vote,
+    Op, Overload, Rejection, ShortHash, Timestamp, Uptime, Vote,
     testhooks::{Bug, planted, reached},
 };
 
@@ -83,8 +83,9 @@ impl Rows {
         out: &mut Outbox,
     ) {
         let attempt = writer.transaction().map(|(_, attempt)| attempt);
+        let found = self.cache.find(&op.key);
         if let Writer::Remote { attempt, .. } = writer {
-            if let Some(handle) = self.intents.find(&(attempt, op.key.clone())) {
+            if let Some(handle) = found.and_then(|row| self.intents.find(&(attempt, row))) {
                 reached("prepare repeated");
                 return writer.prepared(
                     &self.intents[handle],
@@ -104,7 +105,8 @@ impl Rows {
             was_passed_over: this.was_passed_over,
             queued_after: this.queued_after,
         };
-        let row = self.cache.fetch(&op.key, out);
+        let row_id = found.unwrap_or_else(|| self.cache.start_loading(&op.key, out));
+        let row = &mut self.cache[row_id];
         // A credit to a loaded row seldom waits, so the row's waiting readers do not keep it out.
         if row.is_full() && !(row.head.is_some() && is_credit(&op.action)) {
             return writer.reject(Rejection::Overloaded(Overload::CrowdedAccount), out);
@@ -145,13 +147,18 @@ impl Rows {
                 // The write may be spending a reservation that has lapsed. Raise the floor past the
                 // lapse, so that nobody can release that reservation any more.
                 row.floor = row.floor.max(head.changed_by(at));
-                let mut intent = Intent { id: id.clone(), prepared: at, action: op.action.clone() };
-                if op.action.is_sweep() {
-                    measure(&mut intent.action, at, head, self.indexes.known(&op.key, head));
+                let mut action = op.action.clone();
+                if action.is_sweep() {
+                    measure(&mut action, at, head, self.indexes.known(&op.key, head));
                 }
-                let lock = out.redo.locks.add_intent(attempt, &op.key, &intent);
-                let mut state =
-                    IntentState::new(intent, lock, guard.uptime, out.redo.index_so_far());
+                let name = (attempt, row_id);
+                let handle = self.intents.insert_with(ShortHash::of(&name), || {
+                    let intent = Intent { id: id.clone(), prepared: at, action };
+                    let lock = out.redo.locks.add_intent(attempt, &op.key, &intent);
+                    (name, IntentState::new(intent, lock, guard.uptime, out.redo.index_so_far()))
+                });
+                let (state, timeline) =
+                    (&mut self.intents[handle], row.timeline_from(&mut self.spare));
                 let is_contended = self.contended.contains(&op.key);
                 if let Writer::Remote { is_distant: true, .. } = writer
                     && self.stragglers.may_revoke(op, priority)
@@ -161,16 +168,10 @@ impl Rows {
                 }
                 if priority.patience.is_promoted() {
                     state.is_promoted = true;
-                    row.timeline_from(&mut self.spare).add_promoted(priority.age(attempt));
+                    timeline.add_promoted(priority.age(attempt));
                 }
-                let handle = self.intents.insert((attempt, op.key.clone()), state);
-                row.timeline_from(&mut self.spare).add_intent(
-                    at,
-                    priority.age(attempt),
-                    handle,
-                    &op.action,
-                );
-                writer.prepared(&self.intents[handle], is_contended, out);
+                timeline.add_intent(at, priority.age(attempt), handle, &op.action);
+                writer.prepared(state, is_contended, out);
             }
             (Judgement::Admit, None) => {
                 self.recent.keep(head.clone(), at, &mut row.before);
@@ -178,8 +179,7 @@ impl Rows {
                 let version = version.expect("a lone write is a put or a delete");
                 out.redo.write(&Change::Version(op.key.clone(), version));
                 row.changed_in = out.redo.index_so_far();
-                let bytes = row.bytes();
-                self.cache.weigh(&op.key, bytes);
+                self.cache.weigh(row_id);
                 writer.answer(at, None, out);
             }
             (Judgement::Refuse(why), _) => {

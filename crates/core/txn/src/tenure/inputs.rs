@@ -8,7 +8,6 @@
 
 use std::mem;
 
-use smallvec::SmallVec;
 use tally_storage::{Answer, RecordFilter};
 use tally_types::{
     DataRequest, Failure, Key, ProtocolRequest, Request, Response, Timestamp, prefetch,
@@ -29,6 +28,25 @@ pub enum TenureInput {
     Heard(RequestTag, Result<Response, Failure>),
     /// For [`Tenure::loaded`].
     Loaded(Key, Answer),
+    /// The engine could not read the page that [`Effect::LoadRows`] asked for.
+    PreloadFailed,
+}
+
+impl TenureInput {
+    /// The id whose record it needs, if it needs one.
+    #[inline]
+    pub(super) fn id(&self) -> Option<&Key> {
+        use ProtocolRequest::{Prepare, QueryDecision, QueryRefusal};
+        match self {
+            Self::Data(_, DataRequest::Commit(transaction)) => Some(&transaction.id),
+            Self::Data(_, DataRequest::Find(id))
+            | Self::Protocol(_, QueryDecision { id, .. } | QueryRefusal { id, .. }) => Some(id),
+            Self::Protocol(_, Prepare { ranked, .. }) if ranked.op.action.is_claim() => {
+                Some(&ranked.op.key)
+            }
+            _ => None,
+        }
+    }
 }
 
 impl Tenure {
@@ -59,10 +77,10 @@ impl Tenure {
         let mut inputs = mem::take(&mut self.inputs);
         let mut rest = inputs.drain(..);
         while let Some(group) = rest.as_slice().chunks(PREFETCH_GROUP).next() {
-            self.prefetch(group);
-            let first_effect = self.out.effects.len();
-            rest.by_ref().take(PREFETCH_GROUP).for_each(|input| self.take(guard, input));
-            self.skip_needless_look_ups(guard, first_effect, records);
+            let unstored = self.prefetch(group, records);
+            for (place, input) in rest.by_ref().take(PREFETCH_GROUP).enumerate() {
+                self.take(guard, input, unstored[place]);
+            }
         }
         drop(rest);
         inputs.append(&mut self.inputs);
@@ -102,47 +120,26 @@ impl Tenure {
         self.inputs.extract_if(.., is_call).map(|input| match input {
             TenureInput::Data(caller, request) => (caller, request.into()),
             TenureInput::Protocol(caller, request) => (caller, request.into()),
-            TenureInput::Heard(..) | TenureInput::Loaded(..) => unreachable!("those were left"),
+            _ => unreachable!("those were left"),
         })
     }
 
-    fn take(&mut self, guard: &mut LeaseGuard, input: TenureInput) {
+    #[inline]
+    fn take(&mut self, guard: &mut LeaseGuard, input: TenureInput, is_unstored: bool) {
         match input {
             TenureInput::Data(_, ref request) if request.moment() > Some(guard.clock.latest) => {
                 reached("queued call ahead of the clock");
                 self.inputs.push(input);
             }
-            TenureInput::Data(caller, request) => self.serve_data(guard, caller, request),
-            TenureInput::Protocol(caller, request) => self.serve_protocol(guard, caller, request),
+            TenureInput::Data(caller, request) => {
+                self.take_data(guard, caller, request, is_unstored)
+            }
+            TenureInput::Protocol(caller, request) => {
+                self.take_protocol(guard, caller, request, is_unstored)
+            }
             TenureInput::Heard(tag, result) => self.hear(guard, tag, result),
             TenureInput::Loaded(key, answer) => self.loaded(guard, &key, answer),
-        }
-    }
-
-    /// Answers the look-ups of records, among the effects from `first_effect` on, that the engine's
-    /// filters can answer. That is nearly all of them.
-    fn skip_needless_look_ups(
-        &mut self,
-        guard: &mut LeaseGuard,
-        first_effect: usize,
-        records: &dyn RecordFilter,
-    ) {
-        let is_look_up = |(_, effect): &mut _| matches!(effect, Effect::LoadRecord(_));
-        let look_ups = self.out.effects.extract_if(first_effect.., is_look_up);
-        let ids: SmallVec<[Key; PREFETCH_GROUP]> = look_ups
-            .map(
-                |(_, effect)| if let Effect::LoadRecord(id) = effect { id } else { unreachable!() },
-            )
-            .collect();
-        if ids.is_empty() {
-            return;
-        }
-        for (id, is_absent) in ids.iter().zip(records.are_absent(&ids)) {
-            if is_absent {
-                self.loaded(guard, id, Answer::Record(None));
-            } else {
-                self.out.at_once(Effect::LoadRecord(id.clone()));
-            }
+            TenureInput::PreloadFailed => self.rows.preload_failed(),
         }
     }
 }

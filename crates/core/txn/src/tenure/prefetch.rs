@@ -6,47 +6,49 @@
 //! at a time, and the misses overlap. Nothing here changes any state.
 
 use smallvec::SmallVec;
-use tally_storage::Answer;
-use tally_types::{
-    Attempt, DataRequest, Key, Op, ProtocolRequest, SlabLookup, Transaction, prefetch,
-};
+use tally_storage::{Answer, RecordFilter};
+use tally_types::{DataRequest, Key, Op, ProtocolRequest, Transaction, prefetch};
 
 use super::{Tenure, TenureInput};
-use crate::{
-    coordinator::IdLookups,
-    outbox::Asked,
-    rows::{IntentState, RowLookup},
-};
+use crate::{outbox::Asked, rows::RowPrefetch};
 
 /// How many inputs to prefetch for at once. All that they need then fits in the nearest cache.
 pub const PREFETCH_GROUP: usize = 32;
 /// Only this many of a transaction's operations are prefetched.
 const MAX_OPS: usize = 4;
 
-type Group<T> = SmallVec<[T; 2 * PREFETCH_GROUP]>;
+type Group<T> = SmallVec<[T; PREFETCH_GROUP]>;
 
 impl Tenure {
-    /// Prefetches what the tenure needs to act on these inputs.
-    pub(super) fn prefetch(&self, inputs: &[TenureInput]) {
+    /// Prefetches what the tenure needs to act on a group of inputs. Returns, for each, whether the engine's filters
+    /// rule out a record of its [id](TenureInput::id). They do for nearly every commit.
+    pub(super) fn prefetch(
+        &self,
+        inputs: &[TenureInput],
+        records: &dyn RecordFilter,
+    ) -> [bool; PREFETCH_GROUP] {
         // Another thread may have queued the inputs, so even they are not in this core's cache.
         prefetch(inputs);
-        let (mut commits, mut prepares, mut asked) = (Group::new(), Group::new(), Group::new());
-        let mut lookups = Lookups::new(self);
+        let (mut transactions, mut prepares, mut asked) =
+            (Group::new(), Group::new(), Group::new());
+        let mut rows = RowPrefetch::new(&self.rows);
         for input in inputs {
             match input {
                 TenureInput::Data(_, DataRequest::Commit(transaction)) => {
                     prefetch(&**transaction);
-                    commits.push((&**transaction, None));
+                    transactions.push((&**transaction, None));
                 }
                 TenureInput::Protocol(_, ProtocolRequest::Prepare { attempt, ranked, .. }) => {
                     prefetch(&**ranked);
-                    prepares.push((ranked, *attempt));
+                    prepares.push((&ranked.op, attempt));
                 }
-                TenureInput::Protocol(_, ProtocolRequest::Resolve { key, attempt, .. }) => {
-                    lookups.add_row(key, Some(*attempt));
-                }
+                TenureInput::Protocol(
+                    _,
+                    ProtocolRequest::Resolve { key, attempt, .. }
+                    | ProtocolRequest::Confirm { key, attempt, .. },
+                ) => rows.add(key, Some(attempt)),
                 TenureInput::Data(_, DataRequest::Read { key, .. })
-                | TenureInput::Loaded(key, Answer::Head(_)) => lookups.add_row(key, None),
+                | TenureInput::Loaded(key, Answer::Head(_)) => rows.add(key, None),
                 TenureInput::Heard(tag, _) => {
                     prefetch(self.out.asked(tag));
                     asked.push(self.out.asked(tag));
@@ -58,76 +60,53 @@ impl Tenure {
             Asked::Vote(vote_id) => Some(vote_id),
             _ => None,
         });
-        votes.clone().for_each(|vote_id| self.coordinator.prefetch(vote_id.open));
-        prepares
-            .iter()
-            .for_each(|(ranked, attempt)| lookups.add_row(&ranked.op.key, Some(*attempt)));
+        votes.clone().for_each(|vote_id| self.coordinator.prefetch_open_id(vote_id.open));
+        prepares.iter().for_each(|(op, attempt)| rows.add(&op.key, Some(attempt)));
         for vote_id in votes {
-            if let Some(transaction) = self.coordinator.transaction(vote_id.open) {
-                prefetch(transaction);
-                commits.push((transaction, Some(vote_id.attempt)));
+            if let Some(transaction) = self.coordinator.prefetch_transaction(vote_id.open) {
+                transactions.push((transaction, Some(&vote_id.attempt)));
             }
         }
-        commits.iter().for_each(|(transaction, _)| prefetch(first_ops(transaction)));
-        commits
-            .iter()
-            .for_each(|(transaction, attempt)| lookups.add_transaction(transaction, *attempt));
-        lookups.run();
+        transactions.iter().for_each(|(transaction, _)| prefetch(first_ops(transaction)));
+        let unstored = self.filter_ids(inputs, records);
+        for (transaction, attempt) in &transactions {
+            for op in first_ops(transaction).iter().filter(|op| self.span.contains_key(&op.key)) {
+                rows.add(&op.key, *attempt);
+            }
+        }
+        rows.finish();
+        unstored
     }
 
-    /// The same for reads of these rows.
+    fn filter_ids(
+        &self,
+        inputs: &[TenureInput],
+        records: &dyn RecordFilter,
+    ) -> [bool; PREFETCH_GROUP] {
+        let (mut ids, mut places, mut unstored) = (Group::new(), Group::new(), [false; _]);
+        for (place, input) in inputs.iter().enumerate() {
+            if let Some(id) = input.id() {
+                self.coordinator.prefetch_id(id);
+                ids.push(id.clone());
+                places.push(place);
+            }
+        }
+        if !ids.is_empty() {
+            for (place, is_absent) in places.iter().zip(records.are_absent(&ids)) {
+                unstored[*place] = is_absent;
+            }
+        }
+        unstored
+    }
+
+    /// Prefetches what reads of these rows need.
     pub(super) fn prefetch_rows<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
-        let mut lookups = Lookups::new(self);
-        keys.for_each(|key| lookups.add_row(key, None));
-        lookups.run();
+        let mut rows = RowPrefetch::new(&self.rows);
+        keys.for_each(|key| rows.add(key, None));
+        rows.finish();
     }
 }
 
 fn first_ops(transaction: &Transaction) -> &[Op] {
     &transaction.ops[..transaction.ops.len().min(MAX_OPS)]
-}
-
-/// Look-ups in hash tables, whose keys are hashed already. A look-up has to wait for the table, but
-/// the processor overlaps such waits if there is little work between them.
-struct Lookups<'a> {
-    tenure: &'a Tenure,
-    rows: Group<RowLookup<'a>>,
-    /// The rank of the row that was added last. Most inputs of a hot row's tenure are for that row.
-    last_row: Option<u128>,
-    intents: Group<SlabLookup<'a, (Attempt, Key), IntentState>>,
-    ids: Group<IdLookups<'a>>,
-}
-
-impl<'a> Lookups<'a> {
-    fn new(tenure: &'a Tenure) -> Self {
-        let (rows, last_row, intents, ids) = Default::default();
-        Self { tenure, rows, last_row, intents, ids }
-    }
-
-    /// Adds a row, and the intent that `attempt` may have on it.
-    fn add_row(&mut self, key: &Key, attempt: Option<Attempt>) {
-        if self.last_row.replace(key.rank()) != Some(key.rank()) {
-            self.rows.push(self.tenure.rows.begin_row_lookup(key));
-        }
-        if let Some(attempt) = attempt {
-            self.intents.push(self.tenure.rows.begin_intent_lookup(key, attempt));
-        }
-    }
-
-    fn add_transaction(&mut self, it: &Transaction, attempt: Option<Attempt>) {
-        let tenure = self.tenure;
-        self.ids.push(tenure.coordinator.begin_lookup(&it.id));
-        for op in first_ops(it).iter().filter(|op| tenure.span.contains_key(&op.key)) {
-            self.add_row(&op.key, attempt);
-        }
-    }
-
-    fn run(&self) {
-        let rows: Group<_> = self.rows.iter().filter_map(RowLookup::prefetch).collect();
-        self.intents.iter().for_each(SlabLookup::prefetch);
-        let timelines: Group<_> = rows.iter().filter_map(|row| row.timeline()).collect();
-        timelines.iter().for_each(|timeline| prefetch(*timeline));
-        self.ids.iter().for_each(IdLookups::prefetch);
-        timelines.iter().for_each(|timeline| timeline.prefetch_slots());
-    }
 }

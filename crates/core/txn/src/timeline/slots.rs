@@ -1,65 +1,80 @@
 //! An ordered map for a timeline's slots, which mostly come at the back and go from the front.
 //!
 //! A sorted ring does that with far fewer cache misses than a B-tree. But a change in its middle
-//! takes linear time, and very many slots can pile up behind an intent that is in doubt. So the
-//! ring is bounded, and overflows into a B-tree.
+//! takes linear time, and a merchant has many thousands of slots. So a ring is bounded, and a full
+//! one is cut in two. The later rings are the leaves of a B-tree.
 
 use std::{
-    collections::{BTreeMap, VecDeque, btree_map::Entry},
+    collections::{BTreeMap, VecDeque},
     ops::RangeInclusive,
 };
 
 use tally_types::prefetch;
 
-const MAX_IN_RING: usize = if cfg!(test) { 4 } else { 2048 };
+const MAX_IN_RING: usize = if cfg!(test) { 4 } else { 128 };
+
+type Ring<K, V> = VecDeque<(K, V)>;
 
 #[derive(Debug)]
 pub(super) struct Slots<K, V> {
-    /// The lowest keys. It is empty only if `overflow` is.
-    ring: VecDeque<(K, V)>,
-    overflow: BTreeMap<K, V>,
+    /// The lowest keys. It is empty only if there are no `later` rings.
+    first: Ring<K, V>,
+    /// Each under the lowest key that belongs in it. None is empty.
+    later: BTreeMap<K, Ring<K, V>>,
+    len: usize,
 }
 
 impl<K: Ord + Copy, V> Slots<K, V> {
     pub fn new() -> Self {
-        Self { ring: VecDeque::new(), overflow: BTreeMap::new() }
+        Self { first: Ring::new(), later: BTreeMap::new(), len: 0 }
     }
 
+    #[inline]
     pub fn len(&self) -> usize {
-        self.ring.len() + self.overflow.len()
+        self.len
     }
 
+    #[inline]
     pub fn first(&self) -> Option<&(K, V)> {
-        self.ring.front()
+        self.first.front()
     }
 
     #[inline]
     pub fn second_key(&self) -> Option<&K> {
-        self.ring.get(1).map(|(key, _)| key).or_else(|| self.overflow.keys().next())
+        if self.len < 2 {
+            return None;
+        }
+        self.first.get(1).or_else(|| self.later.values().next()?.front()).map(|(key, _)| key)
     }
 
-    /// The value at this place from the front, unless it has overflowed.
+    /// The value at this place from the front, if that is in the first ring.
     #[inline]
     pub fn near_front(&self, place: usize) -> Option<&V> {
-        self.ring.get(place).map(|(_, value)| value)
+        self.first.get(place).map(|(_, value)| value)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
-        self.ring.iter().map(|(key, value)| (key, value)).chain(&self.overflow)
+        self.first.iter().chain(self.later.values().flatten()).map(|(key, value)| (key, value))
     }
 
+    #[inline]
     pub fn prefetch_ends(&self) {
-        self.ring.front().into_iter().chain(self.ring.back()).for_each(prefetch);
+        if let (Some(front), Some(back)) = (self.first.front(), self.first.back()) {
+            prefetch(front);
+            prefetch(back);
+        }
     }
 
     /// Whether it keeps little memory when it is empty.
+    #[inline]
     pub fn is_small(&self) -> bool {
-        self.ring.capacity() <= 16
+        self.first.capacity() <= 16
     }
 
     #[inline]
     pub fn pop_first(&mut self) -> Option<(K, V)> {
-        let first = self.ring.pop_front();
+        self.len = self.len.saturating_sub(1);
+        let first = self.first.pop_front();
         self.refill();
         first
     }
@@ -67,71 +82,81 @@ impl<K: Ord + Copy, V> Slots<K, V> {
     /// Adds an entry unless its key is taken, and returns whether it did.
     #[inline]
     pub fn try_insert(&mut self, key: K, value: V) -> bool {
-        if self.is_in_overflow(key) {
-            let Entry::Vacant(place) = self.overflow.entry(key) else { return false };
-            place.insert(value);
-            return true;
+        let (_, ring) = self.ring_of(key);
+        if ring.back().is_none_or(|(last, _)| *last < key) {
+            ring.push_back((key, value));
+        } else {
+            let Err(place) = search(ring, key) else { return false };
+            ring.insert(place, (key, value));
         }
-        let Err(place) = self.search(key) else { return false };
-        self.ring.insert(place, (key, value));
-        if self.ring.len() > MAX_IN_RING {
-            self.overflow.extend(self.ring.pop_back());
+        if ring.len() == MAX_IN_RING {
+            let mut upper = Ring::with_capacity(MAX_IN_RING);
+            upper.extend(ring.drain(MAX_IN_RING / 2..));
+            self.later.insert(upper[0].0, upper);
         }
+        self.len += 1;
         true
     }
 
     /// Removes the entry at `key` if `chosen` accepts it, and returns whether it did.
-    #[inline]
     pub fn remove_if(&mut self, key: K, chosen: impl Fn(&V) -> bool) -> bool {
-        if self.is_in_overflow(key) {
-            return self.overflow.extract_if(key..=key, |_, value| chosen(value)).count() > 0;
+        let (lowest, ring) = self.ring_of(key);
+        let Some(place) = search(ring, key).ok().filter(|place| chosen(&ring[*place].1)) else {
+            return false;
+        };
+        ring.remove(place);
+        if let Some(lowest) = lowest.filter(|_| ring.is_empty()) {
+            self.later.remove(&lowest);
         }
-        let place = self.search(key).ok().filter(|place| chosen(&self.ring[*place].1));
-        let removed = place.and_then(|place| self.ring.remove(place));
+        self.len -= 1;
         self.refill();
-        removed.is_some()
-    }
-
-    #[inline]
-    pub fn get_mut(&mut self, key: K) -> Option<&mut V> {
-        if self.is_in_overflow(key) {
-            return self.overflow.get_mut(&key);
-        }
-        self.search(key).ok().map(|place| &mut self.ring[place].1)
+        true
     }
 
     /// Takes out, in order, the values within `keys` that `chosen` accepts.
     pub fn extract_if(&mut self, keys: RangeInclusive<K>, chosen: impl Fn(&V) -> bool) -> Vec<V> {
-        let mut ring = Vec::from(std::mem::take(&mut self.ring));
-        let near = ring.extract_if(.., |(key, value)| keys.contains(key) && chosen(value));
-        let far = self.overflow.extract_if(keys.clone(), |_, value| chosen(value));
-        let taken = near.chain(far).map(|(_, value)| value).collect();
-        self.ring = ring.into();
+        let mut taken = Vec::new();
+        let mut extract = |ring: &mut Ring<K, V>| {
+            let mut all = Vec::from(std::mem::take(ring));
+            let some = all.extract_if(.., |(key, value)| keys.contains(key) && chosen(value));
+            taken.extend(some.map(|(_, value)| value));
+            *ring = all.into();
+            ring.is_empty()
+        };
+        let (lowest, ring) = self.ring_of(*keys.start());
+        if lowest.is_none() {
+            extract(ring);
+        }
+        let later = lowest.unwrap_or(*keys.start())..=*keys.end();
+        self.later.extract_if(later, |_, ring| extract(ring)).for_each(drop);
+        self.len -= taken.len();
         self.refill();
         taken
     }
 
-    fn is_in_overflow(&self, key: K) -> bool {
-        !self.overflow.is_empty() && self.ring.back().is_some_and(|(last, _)| *last < key)
-    }
-
-    /// The place of `key` in the ring, or else where it would go.
+    /// The ring in which a key belongs, and that ring's own key unless it is the first.
     #[inline]
-    fn search(&self, key: K) -> Result<usize, usize> {
-        match (self.ring.front(), self.ring.back()) {
-            (Some((first, _)), _) if key == *first => Ok(0),
-            (Some((first, _)), _) if key < *first => Err(0),
-            (_, Some((last, _))) if key <= *last => self.ring.binary_search_by_key(&key, |it| it.0),
-            _ => Err(self.ring.len()),
+    fn ring_of(&mut self, key: K) -> (Option<K>, &mut Ring<K, V>) {
+        if !self.later.is_empty()
+            && let Some((lowest, ring)) = self.later.range_mut(..=key).next_back()
+        {
+            return (Some(*lowest), ring);
         }
+        (None, &mut self.first)
     }
 
     #[inline]
     fn refill(&mut self) {
-        if self.ring.is_empty() && !self.overflow.is_empty() {
-            self.ring.extend(self.overflow.extract_if(.., |_, _| true).take(MAX_IN_RING));
+        if self.first.is_empty() && !self.later.is_empty() {
+            (_, self.first) = self.later.pop_first().expect("there is one");
         }
     }
+}
+
+/// The place of `key` in a ring, or else where it would go.
+#[inline]
+fn search<K: Ord + Copy, V>(ring: &Ring<K, V>, key: K) -> Result<usize, usize> {
+    ring.binary_search_by_key(&key, |(key, _)| *key)
 }
 
 #[cfg(test)]
@@ -156,7 +181,6 @@ mod tests {
                     0 => assert_eq!(slots.extract_if(key..=key + 9, is_even), extract(key..=key + 9)),
                     1 | 2 => assert_eq!(slots.remove_if(key, is_even), !extract(key..=key).is_empty()),
                     3 => assert_eq!(slots.pop_first(), model.pop_first()),
-                    8 => assert_eq!(slots.get_mut(key), model.get_mut(&key)),
                     _ => {
                         assert_eq!(slots.try_insert(key, value), !model.contains_key(&key));
                         model.entry(key).or_insert(value);
@@ -164,6 +188,7 @@ mod tests {
                 }
                 assert_eq!(slots.first().map(|(key, value)| (key, value)), model.first_key_value());
                 assert_eq!(slots.second_key(), model.keys().nth(1));
+                assert!(slots.iter().eq(&model) && slots.len() == model.len());
             }
             assert!(std::iter::from_fn(|| slots.pop_first()).eq(model));
         }

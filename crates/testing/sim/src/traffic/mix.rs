@@ -196,7 +196,11 @@ impl MixLatencies {
 
 impl fmt::Display for MixLatencies {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        writeln!(f, "{:<20} {:>6} {:>4} {:>4} {:>4} {:>4} ms", "", "count", "p50", "p90", "p99", "most")?;
+        writeln!(
+            f,
+            "{:<20} {:>6} {:>4} {:>4} {:>4} {:>4} ms",
+            "", "count", "p50", "p90", "p99", "most"
+        )?;
         let mut line = |name: String, times: &[Duration]| {
             write!(f, "{name:<20} {:>6}", times.len())?;
             for share in [0.5, 0.9, 0.99, 1.0].into_iter().filter(|_| !times.is_empty()) {

@@ -57,7 +57,7 @@ impl Pair {
         let (lock, StagingRecord { attempt, memo, .. }) =
             self.table.staging_records.remove(&id).unwrap();
         let record = Record { timestamp: at(attempt.began), attempt, outcome, memo };
-        let (id, record) = self.redo.record(id, record, Some(lock));
+        self.redo.record(&id, &record, Some(lock));
         self.made.push(Change::Record(id, record));
     }
 
