@@ -24,6 +24,10 @@
 //!
 //! If the payee [revokes](Commit::revokes), it may drop an intent that it has voted for, until the coordinator
 //! asks it to *confirm*. It then shows the credit to a reader, which counts as telling the client.
+//!
+//! If the payee [settles early](Commit::settles_early), a confirmation or an implicit commit lets it make the credit's
+//! version before the record is durable. The intent stays, and the log does not say that it has settled. Another payer's
+//! credit may then settle too. A successor takes a commit at or below the row's newest version to have settled.
 
 mod promises;
 mod story;
@@ -98,6 +102,12 @@ pub enum Flaw {
     RevokesQueried,
     /// A revocation does not bar its attempt.
     RevocationDoesNotBar,
+    /// An intent that settles early is removed as any other is.
+    SettledIntentGoes,
+    /// A successor settles every intent that it inherits, once that has committed.
+    SettlesAgain,
+    /// It takes an intent to have settled if its *prepare* timestamp is at or below the row's newest version.
+    ComparesPrepareTimestamp,
 }
 
 /// The model, and its size.
@@ -119,6 +129,8 @@ pub struct Commit {
     pub scarce: bool,
     /// Whether the payee's votes are revocable.
     pub revokes: bool,
+    /// Whether the payee may settle a credit before its record is durable. The payer's row may then be read too.
+    pub settles_early: bool,
     /// The rule to leave out, if any.
     pub flaw: Option<Flaw>,
 }
@@ -164,11 +176,18 @@ struct Row {
     /// How often the transfer has been applied, and at what timestamp it last was.
     versions: u8,
     written: Time,
+    /// The timestamp of another payer's credit, or zero if that has not come.
+    other_credit: Time,
 }
 
 impl Row {
     fn intent(&mut self, attempt: Attempt) -> &mut Option<Time> {
         &mut self.intents[usize::from(attempt.name) - 1]
+    }
+
+    /// The timestamp of its newest version.
+    fn newest(&self) -> Time {
+        self.written.max(self.other_credit)
     }
 
     fn has_intents(&self) -> bool {
@@ -282,6 +301,11 @@ enum StepKind {
     Read,
     Withdraw,
     Revoke(Attempt),
+    SettleEarly(Attempt),
+    /// Another payer's credit settles into the payee's row, at this timestamp.
+    OtherCredit(Time),
+    /// The payer's row is read, which pushes its timestamps above the payee's.
+    ReadPayer,
     /// The oldest entry in the log commits.
     Replicate,
     Fail,
@@ -415,6 +439,15 @@ impl Model for Commit {
             if !tenure.is_deposed {
                 may(StepKind::Replicate);
                 state.attempts.iter().for_each(|&attempt| may(StepKind::Revoke(attempt)));
+                if self.settles_early {
+                    state.attempts.iter().for_each(|&attempt| may(StepKind::SettleEarly(attempt)));
+                    [READ_AT, READ_AT + 2]
+                        .into_iter()
+                        .for_each(|at| may(StepKind::OtherCredit(at)));
+                    if state.attempts.is_empty() && tenure.holds(PAYER) {
+                        may(StepKind::ReadPayer);
+                    }
+                }
                 if state.failures < self.failures {
                     may(StepKind::Fail);
                 }
@@ -453,6 +486,9 @@ impl Model for Commit {
             }
             StepKind::Withdraw => tenure.withdraw(self)?,
             StepKind::Revoke(attempt) => tenure.revoke(self, attempt)?,
+            StepKind::SettleEarly(attempt) => tenure.settle_early(self, attempt)?,
+            StepKind::OtherCredit(at) => tenure.settle_other_credit(at)?,
+            StepKind::ReadPayer => _ = tenure.read(PAYER),
             StepKind::Replicate => tenure.replicate(network)?,
             StepKind::Fail => {
                 let mut old = tenure.clone();

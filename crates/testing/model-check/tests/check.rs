@@ -40,6 +40,7 @@ const COMMIT: Commit = Commit {
     reads: true,
     scarce: false,
     revokes: false,
+    settles_early: false,
     flaw: None,
 };
 /// The smallest model in which leases overlap.
@@ -234,6 +235,29 @@ fn each_rule_about_revocable_votes_is_needed() {
     for flaw in flaws {
         Commit { revokes: true, reads: true, flaw: Some(flaw), ..OVERLAP }
             .breaks(commit::ACKNOWLEDGED);
+    }
+}
+
+#[test]
+fn a_credit_that_settles_before_its_record_is_paid_once() {
+    let honest = Commit { settles_early: true, attempts: 1, splits: 0, reads: false, ..COMMIT };
+    Commit { revokes: true, failures: 2, ..honest }.holds();
+    Commit { scarce: true, failures: 2, ..honest }.holds();
+    Commit { revokes: true, splits: 1, ..honest }.holds();
+    Commit { revokes: true, clocks: Clocks::Any, ..honest }.holds();
+    Commit { scarce: true, clocks: Clocks::Any, ..honest }.holds();
+}
+
+#[test]
+fn each_rule_about_settling_early_is_needed() {
+    use commit::Flaw::*;
+    let flaws = [
+        (SettledIntentGoes, commit::ACKNOWLEDGED),
+        (SettlesAgain, commit::EXACTLY_ONCE),
+        (ComparesPrepareTimestamp, commit::BALANCED),
+    ];
+    for (flaw, property) in flaws {
+        Commit { settles_early: true, revokes: true, flaw: Some(flaw), ..OVERLAP }.breaks(property);
     }
 }
 

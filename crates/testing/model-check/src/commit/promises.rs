@@ -3,10 +3,11 @@
 use stateright::Property;
 
 use super::{
-    Attempt, Clocks, Commit, Data, Message, PAYEE, PAYER, READ_AT, Record, Row, State, Time, Vote,
+    Attempt, Clocks, Commit, Data, Message, PAYEE, PAYER, READ_AT, Record, Row, State, Tenure,
+    Time, Vote,
 };
 
-/// A row changes only if the record says so, and then every row has changed or is bound to.
+/// A row changes only if the record says so, or is bound to and the row keeps its intent. Then every row has changed or is bound to.
 pub const ATOMIC: &str = "all rows change at one timestamp, or none does";
 /// Whatever the client was told is, and remains, what the durable state amounts to.
 pub const ACKNOWLEDGED: &str = "what the client was told stays true";
@@ -56,6 +57,17 @@ pub(super) fn all(model: &Commit) -> Vec<Property<Commit>> {
             let is_late = |row: &Row, at| row.versions == 1 && prepared(*row, at).is_some();
             data.record
                 .is_some_and(|record| data.rows.iter().any(|row| is_late(row, record.attempt)))
+        }));
+    }
+    if model.settles_early {
+        all.push(Property::sometimes("a settled credit needs recovery", |_, state: &State| {
+            let (data, mut rounds) =
+                (state.durable(), state.tenures.iter().filter_map(Tenure::round));
+            let row = data.rows[PAYEE];
+            rounds.any(|round| round.is_recovery())
+                && data.record.is_none()
+                && row.versions == 1
+                && row.other_credit > row.written
         }));
     }
     if model.clocks == Clocks::Honest {
@@ -123,7 +135,9 @@ fn outcome(data: Data) -> Option<Record> {
 }
 
 fn is_atomic(data: Data) -> bool {
-    let commit = data.record.and_then(|record| Some((record.attempt, record.committed?)));
+    let has_settled_early = data.rows[PAYEE].versions > 0 && data.rows[PAYER].versions == 0;
+    let record = if has_settled_early { outcome(data) } else { data.record };
+    let commit = record.and_then(|record| Some((record.attempt, record.committed?)));
     data.rows.into_iter().all(|row| match commit {
         None => row.versions == 0,
         Some((_, at)) if row.versions > 0 => row.written == at,

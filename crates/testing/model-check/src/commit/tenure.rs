@@ -1,6 +1,6 @@
 //! A leaseholder, as coordinator and as participant. This is the summary of `tally-txn`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     Attempt, Commit, Data, Flaw, Message, PAYEE, PAYER, READ_AT, ROWS, Record, RoundId, RoundKind,
@@ -30,6 +30,8 @@ pub struct Tenure {
     round: Option<Round>,
     /// The attempts whose intents on the payee it may still drop.
     revocable: BTreeSet<Attempt>,
+    /// The intents on the payee that it knows to have committed, if it may settle them early.
+    certain: BTreeMap<Attempt, Time>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -301,6 +303,7 @@ impl Tenure {
             Message::ImplicitCommit(attempt, at) => {
                 data.rows[row].intent(attempt).filter(|prepared| *prepared <= at)?;
                 self.floors[row] = self.floors[row].max(at);
+                self.note_certain(model, attempt, at);
                 self.write(Data { spent_above: Some(at), ..data });
             }
             Message::Vote(_, _, vote) => self.count(model, row, vote, refuse, network)?,
@@ -322,8 +325,52 @@ impl Tenure {
         }
         self.once_durable(vote, network);
         if at >= prepared {
+            self.note_certain(model, attempt, at);
             self.once_durable(Message::Outcome(Record { attempt, committed: Some(at) }), network);
         }
+    }
+
+    fn note_certain(&mut self, model: &Commit, attempt: Attempt, at: Time) {
+        if model.settles_early && !self.is_deposed {
+            self.certain.insert(attempt, at);
+        }
+    }
+
+    /// Makes the version of a credit that is certain, unless an earlier tenure has.
+    pub fn settle_early(&mut self, model: &Commit, attempt: Attempt) -> Option<()> {
+        let (mut data, at) = (self.memory(), *self.certain.get(&attempt)?);
+        if at <= data.rows[PAYEE].newest() {
+            return None;
+        }
+        self.add_version(&mut data, PAYEE, at);
+        if model.has(Flaw::SettledIntentGoes) {
+            *data.rows[PAYEE].intent(attempt) = None;
+        }
+        self.write(data);
+        Some(())
+    }
+
+    /// Settles another payer's credit, if no intent that has yet to settle lies at or before it. One that is known to
+    /// have committed lies at its commit timestamp.
+    pub fn settle_other_credit(&mut self, at: Time) -> Option<()> {
+        let mut data = self.memory();
+        let row = data.rows[PAYEE];
+        let is_in_the_way = |(prepared, name): (Option<Time>, u8)| match self
+            .certain
+            .iter()
+            .find(|(attempt, _)| attempt.name == name)
+        {
+            Some((_, committed)) => (row.newest() + 1..=at).contains(committed),
+            None => prepared.is_some_and(|prepared| prepared <= at),
+        };
+        let is_due = self.holds(PAYEE) && row.other_credit == 0 && at > row.newest();
+        if !is_due || row.intents.into_iter().zip(1..).any(is_in_the_way) {
+            return None;
+        }
+        (data.rows[PAYEE].other_credit, self.floors[PAYEE]) = (at, at.max(self.floors[PAYEE]));
+        data.note_timestamp(at);
+        self.write(data);
+        Some(())
     }
 
     /// Takes the payee's vote back.
@@ -553,13 +600,26 @@ impl Tenure {
         if row == PAYEE {
             self.revocable.remove(&attempt);
         }
-        let (floor, row) = (&mut self.floors[row], &mut data.rows[row]);
-        if let (Some(prepared), Some(at)) = (row.intent(attempt).take(), decision)
-            && (at >= prepared || model.has(Flaw::KeepsLateCopies))
-        {
-            (row.versions, row.written, *floor) = (row.versions + 1, at, at.max(*floor));
-            data.note_timestamp(at);
+        let is_inherited = row != PAYEE || self.certain.remove(&attempt).is_none();
+        let (Some(prepared), Some(at)) = (data.rows[row].intent(attempt).take(), decision) else {
+            return;
+        };
+        let newest = data.rows[row].newest();
+        let has_settled = match model.flaw {
+            Some(Flaw::KeepsLateCopies) => false,
+            Some(Flaw::SettlesAgain) if is_inherited => false,
+            Some(Flaw::ComparesPrepareTimestamp) if is_inherited => prepared <= newest,
+            _ => model.settles_early && at <= newest,
+        };
+        if !has_settled && (at >= prepared || model.has(Flaw::KeepsLateCopies)) {
+            self.add_version(data, row, at);
         }
+    }
+
+    fn add_version(&mut self, data: &mut Data, row: usize, at: Time) {
+        let (floor, row) = (&mut self.floors[row], &mut data.rows[row]);
+        (row.versions, row.written, *floor) = (row.versions + 1, at, at.max(*floor));
+        data.note_timestamp(at);
     }
 
     /// Logs `data`, if that changes anything.
