@@ -73,7 +73,7 @@ impl StepSorter {
 
     /// Adds an effect that it [takes](Self::takes).
     #[inline]
-    pub fn add(&mut self, index: u64, effect: Effect) {
+    pub fn add(&mut self, index: u64, effect: &Effect) {
         let index = if index > self.applied { index } else { 0 };
         let place = self.lists.iter().position(|(it, _)| *it == index).unwrap_or_else(|| {
             self.lists.push((index, Steps::with_room(FEW * Steps::USUAL_BYTES)));
@@ -82,11 +82,11 @@ impl StepSorter {
         let list = &mut self.lists[place].1;
         match effect {
             Effect::Ask(tag, Request::Protocol(prepare)) => {
-                list.pack_request(tag.into_id(), &prepare);
+                list.pack_request(tag.to_id(), prepare);
             }
-            Effect::Tell(decision) => list.pack_request(CallId::default(), &decision),
+            Effect::Tell(decision) => list.pack_request(CallId::default(), decision),
             Effect::Reply(caller, Ok(Response::Vote(vote)), Reveals::NOTHING) => {
-                list.pack_vote(caller.own_node().expect("it was taken"), caller.id, &vote);
+                list.pack_vote(caller.own_node().expect("it was taken"), caller.id, vote);
             }
             other => panic!("{other:?} is not a step"),
         }

@@ -248,8 +248,11 @@ impl Range {
         let began = Instant::now();
         self.tenure
             .note_written(self.committed.saturating_sub(TURNS_PER_SWEEP / TURNS_PER_PROPOSAL));
-        self.tenure.run(guard, &NoRecords);
-        self.tenure.serve_reads(guard, &self.reads, |key| (CLIENT, key));
+        let is_row = &mut |_, effect: &Effect| {
+            matches!(black_box(effect), Effect::Reply(_, Ok(Response::Row { .. }), _))
+        };
+        self.tenure.run(guard, &NoRecords, is_row);
+        self.tenure.serve_reads(guard, &self.reads, |key| (CLIENT, key), is_row);
         self.reads.clear();
         let (is_sweep, mut redo) = (turn.is_multiple_of(TURNS_PER_SWEEP), None);
         if is_sweep {

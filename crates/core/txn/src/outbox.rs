@@ -87,11 +87,11 @@ pub struct RequestTag(usize);
 
 impl RequestTag {
     /// The tag, as the id of a [`Step`](tally_types::Step).
-    pub fn into_id(self) -> CallId {
+    pub fn to_id(&self) -> CallId {
         CallId(self.0 as u64)
     }
 
-    /// The reverse of [`Self::into_id`].
+    /// The reverse of [`Self::to_id`].
     pub fn from_id(id: CallId) -> Self {
         Self(id.0 as usize)
     }
@@ -256,6 +256,7 @@ impl Outbox {
     }
 
     /// The same, once the log has committed up to `index`.
+    #[inline]
     pub fn ask_after(&mut self, index: u64, why: Asked, request: impl Into<Request>) {
         let tag = RequestTag(self.asked.insert(why));
         self.effects.push((index, Effect::Ask(tag, request.into())));
@@ -276,11 +277,27 @@ impl Outbox {
         shrink_slab(&mut self.asked);
     }
 
+    /// Shows `sink` the effects from the place `first` on, and drops those that it accepts.
+    #[inline]
+    pub fn offer_effects(&mut self, first: usize, sink: &mut impl FnMut(u64, &Effect) -> bool) {
+        let mut kept = first;
+        for place in first..self.effects.len() {
+            let (index, effect) = &self.effects[place];
+            if !sink(*index, effect) {
+                self.effects.swap(kept, place);
+                kept += 1;
+            }
+        }
+        self.effects.truncate(kept);
+    }
+
+    #[inline]
     pub fn at_once(&mut self, effect: Effect) {
         self.effects.push((0, effect));
     }
 
     /// Delays `effect` until everything done so far is durable.
+    #[inline]
     pub fn once_durable(&mut self, effect: Effect) {
         self.effects.push((self.redo.index_so_far(), effect));
     }

@@ -35,7 +35,7 @@ fn with_clock_at<T>(latest: u64, act: impl FnOnce(&mut LeaseGuard) -> T) -> T {
 
 /// Runs the tenure's queue, and returns the effects.
 fn run(tenure: &mut Tenure, latest: u64) -> Vec<Effect> {
-    with_clock_at(latest, |guard| tenure.run(guard, &MayHave(key(7))));
+    with_clock_at(latest, |guard| tenure.run(guard, &MayHave(key(7)), &mut |_, _| false));
     tenure.take_effects().map(|(_, effect)| effect).collect()
 }
 

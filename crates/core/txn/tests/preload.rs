@@ -127,7 +127,9 @@ fn a_page_that_could_not_be_read_is_asked_for_again() {
     let page = range.next_page(1024).unwrap();
     for expected in [Some(page), None] {
         range.tenure.enqueue(TenureInput::PreloadFailed);
-        range.tenure.run(&mut guard(&mut range.timestamps, range.now), &NoFilter);
+        range
+            .tenure
+            .run(&mut guard(&mut range.timestamps, range.now), &NoFilter, &mut |_, _| false);
         assert_eq!(range.next_page(1024), expected, "misses pay for each try");
     }
 }

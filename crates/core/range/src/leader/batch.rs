@@ -17,7 +17,7 @@ use std::{
 };
 
 use tally_storage::RecordFilter;
-use tally_txn::{LeaseGuard, Tenure, TenureInput, TimestampAllocator};
+use tally_txn::{Effect, LeaseGuard, Tenure, TenureInput, TimestampAllocator};
 use tally_types::{
     Interval, Key, RangeId, Step, Steps, Timestamp, Uptime,
     testhooks::{Bug, planted, reached},
@@ -90,18 +90,20 @@ impl Batch {
         mem::take(queued_steps).unpack_into(tenure);
         let mut lists = mem::take(lists);
         lists.take_commits().for_each(|commit| tenure.enqueue(commit));
-        tenure.run(guard, records);
         let count = lists.count();
-        for list in lists.reads {
-            tenure.serve_reads(guard, &list, |read| (read.caller(), &read.key));
-        }
-        let is_listed = |effect: &_| Answers::takes(effect) || StepSorter::takes(effect);
-        for (index, effect) in tenure.take_effects_if(is_listed) {
-            if Answers::takes(&effect) {
-                answers.add(index, &effect, count);
-            } else {
+        let sink = &mut |index, effect: &Effect| {
+            if Answers::takes(effect) {
+                answers.add(index, effect, count);
+            } else if StepSorter::takes(effect) {
                 steps.add(index, effect);
+            } else {
+                return false;
             }
+            true
+        };
+        tenure.run(guard, records, sink);
+        for list in lists.reads {
+            tenure.serve_reads(guard, &list, |read| (read.caller(), &read.key), sink);
         }
     }
 }

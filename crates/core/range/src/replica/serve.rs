@@ -309,7 +309,7 @@ impl Replica {
     #[inline]
     pub fn hear_vote(&mut self, id: TenureId, tag: RequestTag, vote: Step, host: &mut Host) {
         if let Some(leader) = self.leader_of(id) {
-            leader.enqueue_step(vote.with_id(tag.into_id()), host);
+            leader.enqueue_step(vote.with_id(tag.to_id()), host);
         }
     }
 

@@ -177,7 +177,8 @@ impl Cache {
     fn add(&mut self, row: Cached) -> RowId {
         let id = self.vacant.pop().unwrap_or_else(|| {
             if self.len.is_multiple_of(ROWS_IN_CHUNK) {
-                self.chunks.push(Vec::new());
+                // Most ranges of a small cluster never fill their first.
+                self.chunks.push(Vec::with_capacity(self.len.min(ROWS_IN_CHUNK)));
             }
             self.chunks[self.len / ROWS_IN_CHUNK].push(Cached::default());
             RowId(self.len.try_into().expect("memory bounds it"))

@@ -6,7 +6,7 @@
 //!
 //! An input that is still queued has had no effect. It might as well be on its way to the node.
 
-use std::mem;
+use std::{mem, vec::Drain};
 
 use tally_storage::{Answer, RecordFilter};
 use tally_types::{
@@ -73,43 +73,46 @@ impl Tenure {
 
     /// Acts on the queued inputs, in order. The clock may have gone back since they were queued, and
     /// a call whose timestamp is now ahead of it stays in the queue.
-    pub fn run(&mut self, guard: &mut LeaseGuard, records: &dyn RecordFilter) {
+    ///
+    /// Each new effect is shown to `sink`, with the index that must commit first, while it is still in the processor's
+    /// cache. One that the sink accepts is not kept for [`Self::take_effects`].
+    pub fn run(
+        &mut self,
+        guard: &mut LeaseGuard,
+        records: &dyn RecordFilter,
+        sink: &mut impl FnMut(u64, &Effect) -> bool,
+    ) {
         let mut inputs = mem::take(&mut self.inputs);
         let mut rest = inputs.drain(..);
         while let Some(group) = rest.as_slice().chunks(PREFETCH_GROUP).next() {
+            let (count, first_effect) = (group.len(), self.out.effects.len());
             let unstored = self.prefetch(group, records);
-            for (place, input) in rest.by_ref().take(PREFETCH_GROUP).enumerate() {
-                self.take(guard, input, unstored[place]);
-            }
+            self.take_group(guard, &mut rest, &unstored[..count]);
+            self.out.offer_effects(first_effect, sink);
         }
         drop(rest);
         inputs.append(&mut self.inputs);
         self.inputs = inputs;
     }
 
-    /// Serves strong reads of rows, each as [`Self::serve_data`] would.
+    /// Serves strong reads of rows, each as [`Self::serve_data`] would. See [`Self::run`] for `sink`.
     pub fn serve_reads<T>(
         &mut self,
         guard: &mut LeaseGuard,
         reads: &[T],
         parts: impl Fn(&T) -> (Caller, &Key),
+        sink: &mut impl FnMut(u64, &Effect) -> bool,
     ) {
         for group in reads.chunks(PREFETCH_GROUP) {
             prefetch(group);
+            let first_effect = self.out.effects.len();
             self.prefetch_rows(group.iter().map(|read| parts(read).1));
             for (caller, key) in group.iter().map(&parts) {
                 let reader = Reader { caller, limit: None, after: Timestamp::ZERO };
                 self.rows.read(guard, key, None, reader, &mut self.out);
             }
+            self.out.offer_effects(first_effect, sink);
         }
-    }
-
-    /// As [`Self::take_effects`], for the effects that pass `test`.
-    pub fn take_effects_if(
-        &mut self,
-        test: impl Fn(&Effect) -> bool,
-    ) -> impl Iterator<Item = (u64, Effect)> {
-        self.out.effects.extract_if(.., move |(_, effect)| test(effect))
     }
 
     /// Takes the calls out of the queue, so that they can be served later or elsewhere. Answers stay,
@@ -122,6 +125,18 @@ impl Tenure {
             TenureInput::Protocol(caller, request) => (caller, request.into()),
             _ => unreachable!("those were left"),
         })
+    }
+
+    /// Takes one input for each of `unstored`.
+    fn take_group(
+        &mut self,
+        guard: &mut LeaseGuard,
+        inputs: &mut Drain<TenureInput>,
+        unstored: &[bool],
+    ) {
+        for (is_unstored, input) in unstored.iter().zip(inputs) {
+            self.take(guard, input, *is_unstored);
+        }
     }
 
     #[inline]
