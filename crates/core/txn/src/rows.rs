@@ -5,6 +5,7 @@ mod cache;
 mod claims;
 mod contention;
 mod indexes;
+mod last_change;
 mod prefetch;
 mod recent;
 mod room;
@@ -31,6 +32,7 @@ pub use self::warm::WarmRows;
 use self::{
     cache::{Cache, RowId},
     contention::ContendedRows,
+    last_change::LastChange,
     recent::Recent,
     room::Room,
     settle::IntentState,
@@ -189,7 +191,7 @@ impl Rows {
         self.highest_read = self.highest_read.max(at);
         if is_collected(key) {
             // A transaction may commit on the strength of this read.
-            row.changed_in = row.changed_in.max(out.redo.fence(at));
+            row.last_change = LastChange::at(row.last_change.logged_in().max(out.redo.fence(at)));
         }
         match &row.head {
             Some(head) if !row.timeline.as_ref().is_some_and(|timeline| timeline.blocks(at)) => {
@@ -203,7 +205,7 @@ impl Rows {
                     key,
                     at,
                     (head.as_deref(), index),
-                    row.changed_in,
+                    row.last_change,
                     self.horizon,
                 ));
             }

@@ -193,7 +193,7 @@ impl Tenure {
                 self.rows.confirm(guard.uptime, caller, (&key, attempt), Some(at), &mut self.out);
             }
             ProtocolRequest::Resolve { key, attempt, decision } => {
-                self.rows.resolve(guard, &key, attempt, decision, &mut self.out);
+                self.rows.resolve(guard, &key, attempt, (decision, 0), &mut self.out);
             }
             ProtocolRequest::QueryDecision { id, attempt } => {
                 self.ask(guard, caller, (id, is_unstored), Want::Decision(attempt));
@@ -250,7 +250,7 @@ impl Tenure {
                 coordinator.vote(vote_id, vote, &mut CoordinatorContext { span, rows, guard, out });
             }
             (Asked::Decision { key, attempt }, Ok(Response::Decision(decision))) => {
-                rows.resolve(guard, &key, attempt, decision, out);
+                rows.resolve(guard, &key, attempt, (decision, 0), out);
             }
             (Asked::Refusal { key, attempt }, Ok(Response::Record(Some(record)))) => {
                 // This range's own coordinator tells of a refusal before that is durable. If the tenure

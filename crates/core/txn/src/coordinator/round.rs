@@ -608,9 +608,11 @@ impl Round {
         if let Some(lock) = self.lock {
             out.redo.locks.remove(lock);
         }
+        let staged_in = self.staged_in().filter(|_| matches!(decision, Decision::Commit(_)));
+        let certain_in = staged_in.unwrap_or(out.redo.index_so_far());
         for (key, number) in self.rows().zip(0..) {
             if span.contains_key(key) {
-                rows.resolve(guard, key, attempt, decision, out);
+                rows.resolve(guard, key, attempt, (decision, certain_in), out);
             } else if was_asked(number) || self.plan.first_op == Some(number) {
                 let key = key.clone();
                 let resolve = Effect::Tell(ProtocolRequest::Resolve { key, attempt, decision });

@@ -7,7 +7,7 @@ use tally_types::{
     testhooks::reached,
 };
 
-use super::{Waiter, indexes::Indexes, recent::Link};
+use super::{Waiter, indexes::Indexes, last_change::LastChange, recent::Link};
 use crate::{
     escrow::Escrow,
     outbox::{Effect, Outbox},
@@ -26,8 +26,7 @@ pub(super) struct Cached {
     pub before: Link,
     /// The highest timestamp at which the row was read, refused, or committed to.
     pub floor: Timestamp,
-    /// The log entry that last changed what a reader would see.
-    pub changed_in: u64,
+    pub last_change: LastChange,
     /// Only a busy row has one.
     pub timeline: Option<Box<Timeline<Waiter>>>,
 }
@@ -85,7 +84,7 @@ impl Cached {
         self.head.is_some()
             && self.timeline.is_none()
             && self.floor <= floor
-            && self.changed_in <= written
+            && self.last_change.logged_in() <= written
     }
 }
 

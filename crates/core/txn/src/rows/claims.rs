@@ -6,7 +6,7 @@
 
 use tally_types::{Attempt, Decision, Key, Outcome, Record, Rejection, Timestamp};
 
-use super::Rows;
+use super::{Rows, last_change::LastChange};
 use crate::{LeaseGuard, outbox::Outbox, timeline::ALWAYS};
 
 impl Rows {
@@ -89,7 +89,7 @@ impl Rows {
                 write.writer.reject(Rejection::Unavailable, out);
             }
         }
-        row.changed_in = out.redo.index_so_far();
+        row.last_change = LastChange::at(out.redo.index_so_far());
         self.advance(guard, id, out);
     }
 }

@@ -18,6 +18,7 @@ use super::{
     INTENT_WAIT_TIMEOUT, Indexes, Intents, Rows,
     cache::{Cached, RowId},
     contention::Closing,
+    last_change::LastChange,
     recent::{Link, Recent},
     stragglers::Firmness,
     work::{Waiter, Work},
@@ -49,7 +50,7 @@ pub(crate) struct IntentState {
     /// Whether its timeline counts it as the undecided intent of a promoted attempt.
     pub is_promoted: bool,
     pub firmness: Firmness,
-    /// The log entry that makes it durable.
+    /// The log entry that makes it durable, and also its decision if this range's own coordinator has made that.
     pub logged_in: u64,
     pub since: Uptime,
 }
@@ -163,13 +164,14 @@ impl IntentState {
 }
 
 impl Rows {
-    /// Acts on a decision that no failure can change, or that comes earlier in this range's own log.
+    /// Acts on a decision that no failure can change once this range's log has committed up to `certain_in`. That is
+    /// zero for a decision from elsewhere.
     pub fn resolve(
         &mut self,
         guard: &mut LeaseGuard,
         key: &Key,
         attempt: Attempt,
-        decision: Decision,
+        (decision, certain_in): (Decision, u64),
         out: &mut Outbox,
     ) {
         let found = self.find_intent(key, attempt);
@@ -183,6 +185,7 @@ impl Rows {
             return;
         };
         let (&(_, row), state) = self.intents.get_mut(handle).expect("it was just found");
+        state.logged_in = state.logged_in.max(certain_in);
         if state.is_promoted {
             state.demote(&mut self.cache[row]);
         }
@@ -273,7 +276,7 @@ impl Rows {
         }
         out.redo.locks.remove(lock);
         // An abort by this range's own coordinator is not final until it is durable.
-        row.changed_in = out.redo.index_so_far();
+        row.last_change = LastChange::at(out.redo.index_so_far());
     }
 
     /// Notes that a `QueryDecision` got no answer, so that it is sent again.
@@ -376,12 +379,14 @@ impl Rows {
                     }
                     let (recent, link) = (&mut self.recent, &mut row.before);
                     let mut step = Settling { key, head, timeline, intents, recent, link, at };
-                    if !step.add_alone(first, out) {
+                    let certain_in = step.add_alone(first, out);
+                    if certain_in.is_none() {
                         step.perform_all(first, &mut self.indexes, out);
                         may_have_grown = true;
                     }
                     out.redo.log_timestamp(at.max(head.written));
-                    row.changed_in = out.redo.index_so_far();
+                    let entry = out.redo.index_so_far();
+                    row.last_change = row.last_change.then(entry, certain_in.unwrap_or(entry));
                     continue;
                 }
             };
@@ -394,7 +399,7 @@ impl Rows {
                         key,
                         at,
                         (head, index),
-                        row.changed_in,
+                        row.last_change,
                         self.horizon,
                     ))
                 }
@@ -477,16 +482,19 @@ struct Settling<'a> {
 const ONE_VERSION: &str = "a row has one version for each timestamp";
 
 impl Settling<'_> {
-    /// A short cut for the leg of a plain transfer, which makes its version alone. Returns whether the intent was one.
+    /// A short cut for the leg of a plain transfer, which makes its version alone. If the intent was one, returns the
+    /// entry that makes that version [certain](LastChange).
     #[inline]
-    fn add_alone(&mut self, handle: SlabHandle, out: &mut Outbox) -> bool {
-        let (IntentState { intent, lock, status, .. }, at) = (&self.intents[handle], self.at);
+    fn add_alone(&mut self, handle: SlabHandle, out: &mut Outbox) -> Option<u64> {
+        let (IntentState { intent, lock, status, logged_in, .. }, at) =
+            (&self.intents[handle], self.at);
         let (&Action::Add(delta), Some(row)) = (&intent.action, &mut self.head.row) else {
-            return false;
+            return None;
         };
         if *status != Status::Committed || !is_plain(row) || self.timeline.has_intent_by(at) {
-            return false;
+            return None;
         }
+        let certain_in = *logged_in;
         let written = mem::replace(&mut self.head.written, at);
         assert!(written < at, "{ONE_VERSION}");
         self.recent.keep_total((written, row.total), at, self.link);
@@ -497,7 +505,7 @@ impl Settling<'_> {
         }
         self.timeline.settled(&Action::Add(delta));
         self.intents.discard(handle);
-        true
+        Some(certain_in)
     }
 
     /// Performs the `first` intent and any that tie with it.

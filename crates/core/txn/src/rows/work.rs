@@ -6,7 +6,7 @@ use tally_types::{
     testhooks::{Bug, planted},
 };
 
-use super::{IntentState, stragglers::Firmness};
+use super::{IntentState, last_change::LastChange, stragglers::Firmness};
 use crate::outbox::{
     Caller, Effect, HistoricalRead, HistoricalRow, HistoricalScan, Outbox, Referral, Reveals,
     VoteId,
@@ -83,14 +83,15 @@ impl Reader {
         key: &Key,
         at: Timestamp,
         (head, index): (Option<&Head>, Option<&ReservationIndex>),
-        changed_in: u64,
+        last_change: LastChange,
         horizon: Timestamp,
     ) -> (u64, Effect) {
         let Some(head) = head.filter(|it| self.limit.is_none() && it.written.max(horizon) <= at)
         else {
             let Self { limit, after, .. } = self;
-            let row = HistoricalRow { key: key.clone(), at, limit, after, needs: changed_in };
-            return (changed_in, Effect::ReadHistorical(self.caller, HistoricalRead::Row(row)));
+            let needs = last_change.logged_in();
+            let row = HistoricalRow { key: key.clone(), at, limit, after, needs };
+            return (needs, Effect::ReadHistorical(self.caller, HistoricalRead::Row(row)));
         };
         let revealed =
             if planted(Bug::ReadSkipsCommitWait) { Timestamp::ZERO } else { head.changed_by(at) };
@@ -99,7 +100,7 @@ impl Reader {
             row.reserved.make_exact(at, index);
         }
         let row = Response::Row { at, head };
-        (changed_in, Effect::Reply(self.caller, Ok(row), Reveals::up_to(revealed)))
+        (last_change.certain_in(), Effect::Reply(self.caller, Ok(row), Reveals::up_to(revealed)))
     }
 }
 

@@ -9,6 +9,7 @@ use tally_types::{
 use super::{
     INTENT_WAIT_TIMEOUT, IntentState, MAX_WAITERS, Rows,
     contention::Closing,
+    last_change::LastChange,
     recent::Link,
     stragglers::Firmness,
     wait_queue::is_credit,
@@ -178,7 +179,7 @@ impl Rows {
                 let version = self.indexes.perform(&op.key, head, op.action.clone(), at, None);
                 let version = version.expect("a lone write is a put or a delete");
                 out.redo.write(&Change::Version(op.key.clone(), version));
-                row.changed_in = out.redo.index_so_far();
+                row.last_change = LastChange::at(out.redo.index_so_far());
                 self.cache.weigh(row_id);
                 writer.answer(at, None, out);
             }
