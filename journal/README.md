@@ -100,6 +100,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [client-libraries.md](client-libraries.md): four thin libraries over that call, and one list of scenarios
 - [memory-budget.md](memory-budget.md): one tree of permits for connections, bodies and answers
 - [memory-layout.md](memory-layout.md): slabs, rings and prefetching, since that thread waits for memory
+- [cheap-tenures.md](cheap-tenures.md): fixed places for rows, one index, short cuts for a plain leg, and reads that do not wait for the log
 - [five-prototypes.md](five-prototypes.md): hashed keys, lists between ranges, commits in lists, one queue and a bare generator, measured and left out
 - [compact-locks.md](compact-locks.md): logging locks in a third of the bytes
 - [written-once.md](written-once.md): sealing an epoch without merging it, packing at the flush, and one filter for a group of runs
