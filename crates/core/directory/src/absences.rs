@@ -105,7 +105,7 @@ impl Absences {
             _ if node.duty == Duty::Decommission => NodeState::Leaving,
             None if silence >= policy.repair_after => NodeState::Away,
             None => NodeState::Silent,
-            Some(health) if !health.broken_links.is_empty() => NodeState::Unfit,
+            Some(health) if !health.broken_links.is_empty() || node.is_full() => NodeState::Unfit,
             Some(_) if silence > MAX_REPORT_DELAY => NodeState::Unfit,
             Some(health) if health.is_overloaded => NodeState::Overloaded,
             Some(health) if health.fit => NodeState::Fit,

@@ -23,7 +23,7 @@ use crate::{
     ids::Ids,
     node_table::{NodeTable, REPORT_TTL},
     orders::Orders,
-    placement::{Cause, ChangeKind},
+    placement::{Cause, ChangeKind, Spread},
     range_table::RangeTable,
     round::{News, PlacementRound},
     store::{Fact, Loader, Slot, Store},
@@ -114,6 +114,10 @@ pub struct DirectoryLeader<C> {
     absences: Absences,
     /// See [`View::anchor_zone`](crate::placement::View::anchor_zone).
     anchor_zone: Option<u16>,
+    /// As of the last round.
+    spread: Spread,
+    /// See [`View::is_redealing`](crate::placement::View::is_redealing).
+    redealing_until: Uptime,
     planned_at: Uptime,
     /// When placement last had something to do, or a node had news of its leases.
     active_at: Uptime,
@@ -169,6 +173,8 @@ impl<C: Copy> DirectoryLeader<C> {
             queue: ChangeQueue::default(),
             absences: Absences::new(now),
             anchor_zone: None,
+            spread: Spread::Done,
+            redealing_until: now,
             planned_at: now,
             active_at: now,
             greet_at: now + REPORT_TTL,

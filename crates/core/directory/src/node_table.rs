@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tally_types::{
     Denylist, Duty, Health, Member, NodeId, Novelty, OrderConflict, OrderHistory, OrderId,
-    RangeStatus, Uptime, wire,
+    RangeStatus, Room, Uptime, wire,
 };
 
 /// Nodes report every second. A report older than this no longer says how things are.
@@ -45,6 +45,15 @@ impl Node {
     pub fn health_if_working(&self, now: Uptime) -> Option<&Health> {
         self.health(now).filter(|health| !health.disk_hangs)
     }
+
+    /// The room on its disk, when it last reported.
+    pub fn room(&self) -> Option<Room> {
+        self.heard.as_ref()?.1.room
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.room().is_some_and(|room| room.is_full())
+    }
 }
 
 /// Every node that has ever been a member.
@@ -67,9 +76,11 @@ impl NodeTable {
         Some(self.get(id)?.member.as_ref()?.zone)
     }
 
-    /// Whether a node is working, and is not leaving.
+    /// Whether a node is working, and is neither leaving nor full.
     pub fn takes_replicas(&self, now: Uptime, id: NodeId) -> bool {
-        self.get(id).is_some_and(|it| it.duty == Duty::Serve && it.health_if_working(now).is_some())
+        self.get(id).is_some_and(|it| {
+            it.duty == Duty::Serve && !it.is_full() && it.health_if_working(now).is_some()
+        })
     }
 
     /// A node, which is added if it is new.

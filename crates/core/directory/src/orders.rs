@@ -13,8 +13,8 @@ use tally_types::{
 
 use crate::{
     RegionLimits,
-    node_table::NodeTable,
-    placement::{ChangeKind, PlannedChange},
+    node_table::{Node, NodeTable},
+    placement::{ChangeKind, PlannedChange, Spread},
     range_table::{RangeEntry, RangeTable},
 };
 
@@ -22,6 +22,8 @@ use crate::{
 const ORDER_TIMEOUT: Duration = Duration::from_secs(15);
 /// The pause between tries, if the order is not seen to be done.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// The longest that a split waits for a new cluster's ranges to [spread](Spread).
+const SPREAD_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CALLERS: usize = 16_384;
 
 /// The open orders. Equal orders with equal ids are one order with several callers.
@@ -105,10 +107,15 @@ impl<C> Orders<C> {
         range_table: &RangeTable,
         node_table: &NodeTable,
         regions: &RegionLimits,
+        spread: Spread,
     ) -> Vec<(Order, PlannedChange)> {
         let mut queues = BTreeMap::<RangeId, Vec<(&Order, ChangeKind)>>::new();
         for open in self.open.iter_mut().filter(|open| open.is_due(now)) {
             match check(now, open, range_table, node_table, regions) {
+                Ok(Some(_))
+                    if matches!(open.order, Order::Split(_))
+                        && !spread.allows_splits(range_table.len())
+                        && now - open.given < SPREAD_TIMEOUT => {}
                 Ok(Some(PlannedChange { range, kind })) => {
                     queues.entry(range).or_default().push((&open.order, kind));
                 }
@@ -301,6 +308,9 @@ fn check<C>(
                 (false, false) => Err(format!("from: node {from} does not hold range {range}")),
                 (true, false) if duty == Duty::Decommission => {
                     Err(format!("to: node {to} is being decommissioned"))
+                }
+                (true, false) if node_table.get(to).is_some_and(Node::is_full) => {
+                    Err(format!("to: the disk of node {to} is full"))
                 }
                 _ => match checked_move(voters, Some(from), to, node_table, regions) {
                     Ok(kind) => Ok(Some(PlannedChange { range, kind })),

@@ -33,8 +33,15 @@
 //! widens to match. Two ranges that are brought together for a merge take no part in balancing, which
 //! would otherwise move them apart again.
 //!
-//! Left out: disks are taken to be of one size. More than five zones in use are folded into five,
-//! which keeps replicas apart but leaves the nodes of a folded zone emptier than the rest.
+//! # What is worth a move
+//!
+//! A range that changes cells costs five snapshots, and its rows go cold. Uneven bytes cost nothing until a
+//! disk fills. So cells are held to even bytes only while nodes join or leave, and otherwise a gap must
+//! also be large beside the disks. A lease that an election moved is cold already, so it goes back before
+//! any other moves.
+//!
+//! Left out: a larger disk gets no more ranges until the others are low. More than five zones in use
+//! are folded into five, which keeps replicas apart but leaves the nodes of a folded zone emptier than the rest.
 
 mod balance;
 mod bounds;
@@ -43,6 +50,7 @@ mod cells;
 mod leases;
 mod projection;
 mod replicas;
+mod room;
 mod usage;
 mod view;
 
@@ -62,6 +70,8 @@ const MAX_QUEUED_MOVES: u32 = 32;
 /// Moves that repair nothing are better chosen from fresh reports. So a node has only one of those queued
 /// for this many ranges in the cluster, since it is their number that sets rounds apart.
 const RANGES_PER_QUEUED_MOVE: usize = 100;
+/// With fewer ranges than this for each cell, the cluster is still [spreading](Spread).
+const FEW_RANGES_PER_CELL: usize = 3;
 
 /// Decides the next changes.
 pub fn plan(policy: &Policy, view: &View) -> Plan {
@@ -77,15 +87,34 @@ pub fn plan(policy: &Policy, view: &View) -> Plan {
     bounds::gather(&mut cluster, &cells);
     replicas::follow_anchors(&mut cluster, &cells);
     replicas::spread(&mut cluster, &mut cells);
+    room::make_room(&mut cluster, &cells);
     balance::seek_larger_nodes(&mut cluster, &cells);
     balance::cells(&mut cluster, &cells);
     balance::guests(&mut cluster, &mut cells);
+    leases::send_back(&mut cluster);
     leases::balance(&mut cluster, &cells);
     bounds::merge(&mut cluster, &cells);
+    let spread = spread_of(&cluster, &cells);
     if cluster.has_moves() {
         queue_moves(&mut cluster, anchor_zone);
     }
-    Plan { changes: cluster.into_changes(), anchor_zone }
+    Plan { changes: cluster.into_changes(), anchor_zone, spread }
+}
+
+/// Whether a cluster with few ranges has moved them all as far as it will.
+fn spread_of(cluster: &Projection, cells: &Cells) -> Spread {
+    if cells.all.len() < 2 || cluster.ranges.len() >= cells.all.len() * FEW_RANGES_PER_CELL {
+        return Spread::Done;
+    }
+    // The halves of a split cannot move until they have been reported.
+    let is_new = |range: &projection::Range| {
+        range.view.freedom == Freedom::Stuck && range.view.age < cluster.policy.rest
+    };
+    if cluster.has_moves() || cluster.ranges.iter().any(is_new) {
+        Spread::Moving
+    } else {
+        Spread::AtRest(cluster.ranges.len())
+    }
 }
 
 /// Plans the moves that are to follow. This comes last, so that a move which has to wait keeps its range

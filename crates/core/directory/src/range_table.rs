@@ -41,6 +41,10 @@ pub struct RangeEntry {
     pub moved_at: Option<Uptime>,
     /// When the range's leaseholder last changed.
     pub lease_moved_at: Option<Uptime>,
+    /// The node that placement last wanted to have the lease.
+    asked_leader: Option<NodeId>,
+    /// The node that had the lease before it moved unasked.
+    pub displaced: Option<NodeId>,
 }
 
 impl RangeEntry {
@@ -52,7 +56,7 @@ impl RangeEntry {
         let old = std::mem::replace(&mut self.status.route.descriptor, new.clone());
         (self.reported, self.roll_call) = (None, 0);
         if new.voters != old.voters {
-            self.moved_at = Some(now);
+            (self.moved_at, self.displaced) = (Some(now), None);
         }
         if new.span != old.span {
             (self.status.size, self.status.load) = (None, None);
@@ -87,6 +91,13 @@ impl RangeEntry {
         let old = &mut self.status.route;
         if old.leader.is_some() && old.leader != new.leader {
             self.lease_moved_at = Some(now);
+            let is_voter = |node: &NodeId| old.descriptor.voters.contains(node);
+            self.displaced = self.displaced.or(old.leader.filter(is_voter));
+        }
+        if new.leader.is_some() && [self.asked_leader, self.displaced].contains(&new.leader) {
+            // A lease that is back where it was has not moved, and is no reason to go on balancing.
+            self.lease_moved_at.take_if(|_| self.displaced == new.leader);
+            (self.asked_leader, self.displaced) = (None, None);
         }
         (old.term, old.leader) = (new.term, new.leader);
         self.reported = None;
@@ -240,6 +251,20 @@ impl RangeTable {
         }
     }
 
+    /// Notes that placement wants a range's lease to go to `node`.
+    pub fn note_lease_asked(&mut self, id: RangeId, node: NodeId) {
+        if let Some(entry) = self.starts.get(&id).and_then(|start| self.entries.get_mut(start)) {
+            entry.asked_leader = Some(node);
+        }
+    }
+
+    /// Forgets who had the leases that have not moved for `memory`.
+    pub fn forget_displaced(&mut self, now: Uptime, memory: Duration) {
+        let entries = self.entries.values_mut();
+        let old = entries.filter(|entry| entry.lease_moved_at.is_some_and(|at| now - at >= memory));
+        old.for_each(|entry| entry.displaced = None);
+    }
+
     /// Moves every range's averages towards its last measurement, as `elapsed` time passes.
     pub fn age(&mut self, elapsed: Duration, memory: Duration) {
         let decay = Usage::decay(elapsed, memory);
@@ -305,6 +330,8 @@ impl RangeTable {
             split_at: now,
             moved_at: None,
             lease_moved_at: None,
+            asked_leader: None,
+            displaced: None,
         }
     }
 }

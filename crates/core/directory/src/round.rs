@@ -13,7 +13,7 @@ use crate::{
     Policy, RegionLimits,
     change_queue::Proposal,
     node_table::REPORT_TTL,
-    placement::{self, ChangeKind, Freedom, NodeView, RangeView, View},
+    placement::{self, ChangeKind, Freedom, NodeView, RangeView, Spread, View},
     range_table::{RangeEntry, RangeTable},
 };
 
@@ -41,6 +41,7 @@ pub struct PlacementRound {
     pub(crate) nodes: Option<Vec<NodeView>>,
     pub(crate) regions: RegionLimits,
     pub(crate) anchor_zone: Option<u16>,
+    pub(crate) is_redealing: bool,
     /// The changes under way.
     pub(crate) pending: BTreeMap<RangeId, ChangeKind>,
     /// The ranges that an operator has placed, or whose last change has failed.
@@ -53,6 +54,7 @@ pub struct Placed {
     pub(crate) directory_leader: Uptime,
     pub(crate) ranges: RangeTable,
     pub(crate) anchor_zone: Option<u16>,
+    pub(crate) spread: Spread,
     /// The most urgent first.
     pub(crate) proposals: Vec<Proposal>,
 }
@@ -69,7 +71,8 @@ impl PlacementRound {
         // Only the directory leader's own table is stored.
         self.ranges.take_changed(usize::MAX);
         self.ranges.age(self.elapsed, self.policy.merge_after);
-        let (mut anchor_zone, mut proposals) = (None, Vec::new());
+        self.ranges.forget_displaced(self.now, self.policy.hold);
+        let (mut anchor_zone, mut spread, mut proposals) = (None, Spread::Done, Vec::new());
         if let Some(nodes) = self.nodes.take() {
             let ranges = self.ranges.iter().map(|entry| self.view_of(entry)).collect();
             let view = View {
@@ -77,10 +80,14 @@ impl PlacementRound {
                 ranges,
                 regions: self.regions.clone(),
                 anchor_zone: self.anchor_zone,
+                is_redealing: self.is_redealing,
             };
             let plan = placement::plan(&self.policy, &view);
-            anchor_zone = plan.anchor_zone;
+            (anchor_zone, spread) = (plan.anchor_zone, plan.spread);
             proposals.extend(plan.changes.into_iter().map(|(change, cause)| {
+                if let ChangeKind::Lease(to) = change.kind {
+                    self.ranges.note_lease_asked(change.range, to);
+                }
                 let entry = self.ranges.get(change.range).expect("it was in the view");
                 let is_manual = self.restricted.contains_key(&change.range);
                 Proposal::new(change, cause, &entry.status.route, is_manual)
@@ -90,6 +97,7 @@ impl PlacementRound {
             directory_leader: self.directory_leader,
             ranges: self.ranges,
             anchor_zone,
+            spread,
             proposals,
         }
     }
@@ -102,6 +110,7 @@ impl PlacementRound {
             pending: self.pending.get(&entry.descriptor().id),
             freedom: self.freedom(entry),
             age: self.now - entry.split_at,
+            displaced: entry.displaced.zip(entry.lease_moved_at.map(|at| self.now - at)),
         }
     }
 

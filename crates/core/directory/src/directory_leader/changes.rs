@@ -16,7 +16,7 @@ impl<C: Copy> DirectoryLeader<C> {
         if self.is_informed(now) {
             let regions = self.region_limits(now);
             for (order, change) in
-                self.orders.due(now, &self.range_table, &self.node_table, &regions)
+                self.orders.due(now, &self.range_table, &self.node_table, &regions, self.spread)
             {
                 self.start(now, change, Cause::Order, Some(order));
             }

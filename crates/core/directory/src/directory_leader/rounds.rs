@@ -7,7 +7,7 @@ use tally_types::{Route, Uptime};
 use super::DirectoryLeader;
 use crate::{
     change_queue::{ChangeQueue, MovesUnderWay, Proposal},
-    placement::{Freedom, NodeView},
+    placement::{Freedom, NodeState, NodeView},
     round::{News, Placed, PlacementRound},
     store::Fact,
 };
@@ -36,7 +36,7 @@ impl<C: Copy> DirectoryLeader<C> {
         if !placed.proposals.is_empty() {
             self.active_at = now;
         }
-        self.placed_ranges = Some(placed.ranges);
+        (self.placed_ranges, self.spread) = (Some(placed.ranges), placed.spread);
         self.queue = ChangeQueue::new(placed.proposals);
         self.start_queued(now);
     }
@@ -64,6 +64,7 @@ impl<C: Copy> DirectoryLeader<C> {
         self.planned_at = now;
         let is_warm = self.loader.is_done() && now >= self.began + self.policy.warm_up;
         let nodes = is_warm.then(|| self.review_nodes(now));
+        let is_redealing = self.review_redealing(now, nodes.as_deref().unwrap_or_default());
         let manual = self.manual_until.keys().map(|range| (*range, Freedom::Manual));
         let failed = self.backoffs.keys().map(|range| (*range, Freedom::Stuck));
         self.round = Some(Box::new(PlacementRound {
@@ -76,6 +77,7 @@ impl<C: Copy> DirectoryLeader<C> {
             nodes,
             regions: self.region_limits(now),
             anchor_zone: self.anchor_zone,
+            is_redealing,
             pending: self.jobs.iter().map(|(range, job)| (*range, job.kind.clone())).collect(),
             restricted: manual.chain(failed).collect(),
         }));
@@ -89,8 +91,25 @@ impl<C: Copy> DirectoryLeader<C> {
             cores: node.member.as_ref().map_or(1, |member| member.cores),
             state: self.absences.state(now, &self.policy, id, node),
             suitability: self.verdicts.of(id).unwrap_or_default(),
+            room: node.room(),
         });
         nodes.collect()
+    }
+
+    /// Whether a node has lately waited for its first replica or to lose its last, or the moves have not paused
+    /// since.
+    fn review_redealing(&mut self, now: Uptime, nodes: &[NodeView]) -> bool {
+        let is_changing = |node: &NodeView| match self.range_table.holding(node.id).replicas {
+            0 => node.state <= NodeState::Unfit,
+            _ => node.state >= NodeState::Leaving,
+        };
+        let has_moves = || self.jobs.values().any(|job| !job.kind.targets().is_empty());
+        if nodes.iter().any(is_changing) {
+            self.redealing_until = now + self.policy.hold;
+        } else if now < self.redealing_until && has_moves() {
+            self.redealing_until = self.redealing_until.max(now + self.policy.rest);
+        }
+        now < self.redealing_until
     }
 
     /// Starts the planned changes for which their nodes have room.

@@ -5,13 +5,14 @@ use std::time::Duration;
 use super::{
     Cause, Freedom, NodeState,
     cells::{Cell, CellIndex, Cells},
-    projection::{Projection, RangeIndex, Share},
+    projection::{NodeIndex, Projection, RangeIndex, Share},
 };
 
 /// How many of the emptiest cells a full cell tries to move a range to.
 const MAX_TARGETS: usize = 4;
-/// Cells get this part of the tolerance for load, since their nodes need the rest.
-const CELLS_PART: f64 = 0.6;
+/// Cells get this part of the tolerance for load, since their nodes need the rest. The first part applies
+/// while ranges are moving anyway. The second is wider, or noise would push cells over the edge one by one.
+const CELLS_PART: [f64; 2] = [0.6, 0.9];
 /// Cells that differ by this many times the tolerance exchange many ranges in one round.
 const DISTANT: f64 = 3.0;
 /// An imbalance of load weighs this much more than the same imbalance of bytes.
@@ -63,7 +64,10 @@ pub fn seek_larger_nodes(cluster: &mut Projection, cells: &Cells) {
 pub fn cells(cluster: &mut Projection, cells: &Cells) {
     let mut cell_shares = CellShares::new(cluster, cells);
     let tolerance = cluster.policy.tolerance;
-    let load_tolerance = cluster.load_tolerance - tolerance * (1.0 - CELLS_PART);
+    let is_moving = cluster.has_moves()
+        || cluster.ranges.iter().any(|range| range.view.freedom == Freedom::JustMoved);
+    let part = CELLS_PART[usize::from(!is_moving)];
+    let load_tolerance = cluster.load_tolerance - tolerance * (1.0 - part);
     for (measure, tolerance) in [(LOAD, load_tolerance), (BYTES, tolerance)] {
         move_one_from_each(cluster, cells, &mut cell_shares, measure, tolerance);
     }
@@ -128,6 +132,7 @@ pub fn guests(cluster: &mut Projection, cells: &mut Cells) {
             let to = cells.host(cluster, index, Some(from))?;
             let (bytes, tolerance) = (cluster.ranges[index].bytes, cluster.policy.tolerance);
             let is_due = cluster.nodes[to].state == NodeState::Fit
+                && cluster.fits_well(index, to)
                 && share(from).exceeds(share(to), tolerance);
             is_due.then(|| (share(from).gain(share(to), bytes, tolerance), from, to))
         };
@@ -164,6 +169,8 @@ impl CellShares {
         let is_doubled = cluster.ranges.iter().any(|range| range.voters.len() > zones);
         let mut cell_shares = Self { shares: Vec::new(), totals: [1.0; 2], load_limit, is_doubled };
         cell_shares.totals = cell_shares.sum(cluster, 0..cluster.ranges.len());
+        cell_shares.totals[BYTES] += cluster.byte_allowance * cells.all.len() as f64;
+        let allowance = cluster.byte_allowance / cell_shares.totals[BYTES];
 
         // The mean, because the ranges of a cell with holes have their guests' cores as well.
         let cores = |cell: &Cell| {
@@ -174,7 +181,7 @@ impl CellShares {
         for cell in &cells.all {
             let [bytes, load] = cell_shares.sum(cluster, cell.ranges.iter().copied());
             cell_shares.shares.push([
-                Share { amount: bytes, capacity: 1.0 / cells.all.len() as f64 },
+                Share { amount: bytes + allowance, capacity: 1.0 / cells.all.len() as f64 },
                 Share { amount: load, capacity: cores(cell) / all_cores },
             ]);
         }
@@ -267,7 +274,7 @@ fn most_cores(cluster: &Projection, cell: &Cell) -> f64 {
 }
 
 /// The directory's range stays put, since clients with stale routes need it most during moves.
-fn can_move(cluster: &Projection, cells: &Cells, index: RangeIndex) -> bool {
+pub fn can_move(cluster: &Projection, cells: &Cells, index: RangeIndex) -> bool {
     let range = &cluster.ranges[index];
     // A restore has spread its ranges for the sizes that they will have, unless one outgrows that plan.
     let is_being_filled =
@@ -282,8 +289,11 @@ fn can_move(cluster: &Projection, cells: &Cells, index: RangeIndex) -> bool {
 }
 
 fn can_enter(cluster: &Projection, from: &Cell, cell: &Cell, range: RangeIndex) -> bool {
+    let is_open = |&node: &NodeIndex| {
+        cluster.nodes[node].state == NodeState::Fit && cluster.fits_well(range, node)
+    };
     cluster.can_receive(cell.anchor())
         && cluster.region_has_room(range, Some(from.anchor()), cell.anchor())
         && !cluster.ranges[range].voters.contains(&cell.anchor())
-        && cell.members.iter().all(|&node| cluster.nodes[node].state == NodeState::Fit)
+        && cell.members.iter().all(is_open)
 }

@@ -196,7 +196,8 @@ fn step_towards(
     other: RangeIndex,
 ) -> Option<(NodeIndex, NodeIndex)> {
     let [own, others] = [range, other].map(|index| &cluster.ranges[index].voters);
-    let targets = others.iter().filter(|&&to| !own.contains(&to) && cluster.nodes[to].is_serving());
+    let is_open = |to: NodeIndex| cluster.nodes[to].is_serving() && cluster.fits_well(range, to);
+    let targets = others.iter().filter(|&&to| !own.contains(&to) && is_open(to));
     let steps = targets.flat_map(|&to| {
         own.iter().filter(|from| !others.contains(from)).map(move |&from| (from, to))
     });

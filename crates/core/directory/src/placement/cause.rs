@@ -11,6 +11,8 @@ pub enum Cause {
     LeaseOfLeaver,
     /// A lease goes to a node with less load.
     LeaseForLoad,
+    /// A lease goes back to the node that lost it or gave it up.
+    LeaseReturned,
     /// A replica is replaced, added or removed, so that the range has the voters that it should.
     MoveForRepair,
     /// A move that was left half done is finished.
@@ -21,6 +23,8 @@ pub enum Cause {
     MoveForLoad,
     /// A replica goes to a cell or a node with fewer bytes.
     MoveForBytes,
+    /// A range leaves a disk that is filling.
+    MoveForRoom,
     /// A replica follows its range's first to another cell.
     MoveToCell,
     /// A replica joins the range that its own is to merge with.
@@ -39,11 +43,13 @@ const NAMES: [&str; Cause::Merge as usize + 1] = [
     "lease_for_suitability",
     "lease_of_leaver",
     "lease_for_load",
+    "lease_returned",
     "move_for_repair",
     "move_resumed",
     "move_for_spread",
     "move_for_load",
     "move_for_bytes",
+    "move_for_room",
     "move_to_cell",
     "move_for_merge",
     "split_for_load",

@@ -99,6 +99,7 @@ impl Cells {
             let mut sources = self.guests(cluster, range).map(Some).chain([None]);
             !cluster.ranges[range].voters.contains(member)
                 && cluster.nodes[*member].is_serving()
+                && cluster.fits(range, *member)
                 && sources.any(|from| cluster.region_has_room(range, from, *member))
         })
     }
@@ -136,7 +137,10 @@ impl Cells {
         let emptiest = emptiest.filter_map(|zone| zone.iter().copied().find(is_open));
         let existing = existing.map(|node| (node, cluster.nodes[node].bytes / EXISTING_HOST_BIAS));
         let candidates = existing.chain(emptiest.map(|node| (node, cluster.nodes[node].bytes)));
-        candidates.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(node, _)| node)
+        let is_tight = |node: NodeIndex| cluster.nodes[node].is_tight;
+        let best =
+            candidates.min_by(|a, b| is_tight(a.0).cmp(&is_tight(b.0)).then(a.1.total_cmp(&b.1)));
+        best.map(|(node, _)| node)
     }
 
     /// Notes that `node` has a replica of `range`, or is about to.

@@ -3,6 +3,8 @@
 //! A hot key needs no rule of its own. Its range goes to the node that has least else to do, and
 //! is then too heavy to be worth moving, so everything else leaves that node instead.
 
+use std::time::Duration;
+
 use super::{
     Cause, ChangeKind, Freedom, NodeState, bounds,
     cells::Cells,
@@ -18,6 +20,8 @@ const LEASES_PER_TRANSFER: usize = 3;
 /// The first factor applies while the node's leases are being moved anyway, and the second
 /// otherwise.
 const LAST_RESORT: [f64; 2] = [0.8, 1.3];
+/// A lease goes back no sooner than this after it moved. By then a node that has died no longer looks fit.
+const RETURN_DELAY: Duration = Duration::from_millis(1500);
 
 /// Gives each lease to the most suitable of its range's voters, and of those to the least busy.
 pub fn evacuate(cluster: &mut Projection) {
@@ -65,12 +69,49 @@ fn can_relieve(cluster: &Projection, from: NodeIndex, to: NodeIndex) -> bool {
         && (to.suitability <= from.suitability || from.state == NodeState::Leaving)
 }
 
+/// Sends leases back to the nodes that lost them, where that evens the load. Their rows have just gone cold,
+/// so they are the cheapest to move. While such a node may be about to recover, no other lease moves for them.
+pub fn send_back(cluster: &mut Projection) {
+    for index in 0..cluster.ranges.len() {
+        let range = &cluster.ranges[index];
+        let Some(((former, since), from)) = range.view.displaced.zip(range.leader) else {
+            continue;
+        };
+        let Some(to) = cluster.index(former).filter(|to| range.voters.contains(to)) else {
+            continue;
+        };
+        let [source, target] = [from, to].map(|node| &cluster.nodes[node]);
+        // With no margin, since the lease was there before: only noise can have made that uneven.
+        let gain = share(cluster, from).gain(share(cluster, to), range.load, 0.0);
+        if range.taken
+            || range.is_directory()
+            || range.view.freedom == Freedom::Manual
+            || target.suitability > source.suitability
+            || gain <= 0.0
+        {
+            continue;
+        }
+        let is_due = target.state == NodeState::Fit
+            && since >= RETURN_DELAY
+            && range.allows(Freedom::JustMoved)
+            && source.lease_transfers.max(target.lease_transfers) < max_transfers(cluster) as u32;
+        if is_due {
+            cluster.propose(index, ChangeKind::Lease(former), Cause::LeaseReturned);
+        } else if target.is_serving() && since < cluster.policy.rest {
+            cluster.expect_lease(index, Some(to));
+        }
+    }
+}
+
 /// Evens out the load on each core, and takes every lease from a node that is leaving.
 pub fn balance(cluster: &mut Projection, cells: &Cells) {
     let mut leases = vec![Vec::new(); cluster.nodes.len()];
     let mut is_rebalancing = vec![false; cluster.nodes.len()];
     for (index, range) in cluster.ranges.iter().enumerate() {
-        if matches!(range.view.freedom, Freedom::JustMoved | Freedom::LeaseJustMoved) {
+        let is_going_back = range.taken && range.view.displaced.is_some();
+        if matches!(range.view.freedom, Freedom::JustMoved | Freedom::LeaseJustMoved)
+            && !is_going_back
+        {
             range.voters.iter().for_each(|&voter| is_rebalancing[voter] = true);
         }
         // Transferring the directory's lease would end this directory leader, and the next would

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use smallvec::SmallVec;
 use tally_types::{Descriptor, NodeId, RangeId, RegionId, Suitability};
 
-use super::{Cause, ChangeKind, Freedom, NodeState, PlannedChange, RangeView, View, voters_for};
+use super::{
+    Cause, ChangeKind, Freedom, NodeState, PlannedChange, RangeView, View, room::Disk, voters_for,
+};
 use crate::{Policy, RegionLimits};
 
 /// The most voters that a range has, and so the most zones that matter to it.
@@ -16,6 +18,8 @@ pub const VOTERS: usize = 5;
 const IDLE_RATE: f64 = 50.0;
 /// The tolerance is at least this many standard deviations of one second's count at a node.
 const NOISE: f64 = 3.0;
+/// [`Projection::byte_allowance`], as a fraction of the smallest disk.
+const DISK_ALLOWANCE: f64 = 0.1;
 
 /// An index into [`Projection::nodes`].
 pub type NodeIndex = usize;
@@ -35,6 +39,9 @@ pub struct Node {
     pub suitability: Suitability,
     /// The total size of the node's replicas.
     pub bytes: f64,
+    pub disk: Disk,
+    /// Its disk is filling, and another in its zone has more room. It gets only replicas that need a place.
+    pub is_tight: bool,
     /// The total load on the ranges that the node leads.
     pub load: f64,
     sending: u32,
@@ -55,6 +62,10 @@ impl Node {
     /// Whether the node can be given a replica, now or when it is less busy.
     pub fn is_serving(&self) -> bool {
         self.state <= NodeState::Unfit
+    }
+
+    fn add_bytes(&mut self, bytes: f64) {
+        (self.bytes, self.disk) = (self.bytes + bytes, self.disk.with(bytes));
     }
 }
 
@@ -98,8 +109,10 @@ pub struct Projection<'a> {
     pub regions: &'a RegionLimits,
     pub nodes: Vec<Node>,
     pub ranges: Vec<Range<'a>>,
-    /// The serving nodes of each zone, emptiest first.
+    /// The serving nodes of each zone, emptiest first, and those that are tight last.
     pub zones: [Vec<NodeIndex>; VOTERS],
+    /// The disk in each zone that had most room, before this plan.
+    roomiest: [Disk; VOTERS],
     /// The cluster's load, as measured or as averaged, whichever is more.
     pub total_rate: f64,
     /// The load that each core of the most suitable nodes would have,
@@ -107,6 +120,9 @@ pub struct Projection<'a> {
     pub fair_per_core: f64,
     /// The policy's tolerance, widened while the cluster's load is light, or changing.
     pub load_tolerance: f64,
+    /// Bytes that each cell is counted as having besides its own, so that a gap which is small beside the
+    /// disks is within the tolerance.
+    pub byte_allowance: f64,
     /// The mean of the ranges' measured loads, if the cluster's load is light.
     light_mean: Option<f64>,
     /// How many replicas a node may be planned to send, and how many to receive.
@@ -123,15 +139,19 @@ impl<'a> Projection<'a> {
         let smooth: f64 = view.ranges.iter().map(|range| range.usage.smooth).sum();
         // A count of random arrivals is uncertain by its square root, which matters if it is small.
         let noise = NOISE * (smooth * view.nodes.len() as f64).sqrt() / (smooth + idle);
+        let disks = view.nodes.iter().filter_map(|node| Some(node.room?.capacity));
+        let smallest_disk = disks.min().filter(|_| !view.is_redealing).unwrap_or(0);
         let mut cluster = Self {
             policy,
             regions: &view.regions,
             nodes: nodes(view),
             ranges: Vec::with_capacity(view.ranges.len()),
             zones: Default::default(),
+            roomiest: [Disk::new(None); VOTERS],
             total_rate: latest.max(smooth),
             fair_per_core: 0.0,
             load_tolerance: policy.tolerance.max(noise) + (latest - smooth).abs() / (smooth + idle),
+            byte_allowance: smallest_disk as f64 * DISK_ALLOWANCE,
             light_mean: (noise > policy.tolerance).then(|| smooth / view.ranges.len() as f64),
             moves_per_node: policy.moves_per_node,
             indices: vec![None; view.nodes.last().map_or(0, |node| usize::from(node.id.0) + 1)],
@@ -146,7 +166,10 @@ impl<'a> Projection<'a> {
         for range in &view.ranges {
             cluster.add(range, idle / view.ranges.len() as f64);
         }
-        (0..VOTERS).for_each(|zone| cluster.sort(zone));
+        for zone in 0..VOTERS {
+            cluster.find_tight_nodes(zone);
+            cluster.sort(zone);
+        }
         cluster.fair_per_core = cluster.fair_load_per_core();
         cluster
     }
@@ -253,13 +276,27 @@ impl<'a> Projection<'a> {
             && self.regions.overfilled_by(self.zones_of(range), from, to).is_none()
     }
 
-    /// Whether the zone of `to` may have one more of a range's votes: that of `from`, or a new one.
+    /// Whether the disk of `to` can take a replica of the range, or has one.
+    pub fn fits(&self, range: RangeIndex, to: NodeIndex) -> bool {
+        let range = &self.ranges[range];
+        self.nodes[to].disk.fits(range.bytes) || range.voters.contains(&to)
+    }
+
+    /// Whether it would also leave `to` no [tighter](Node::is_tight) than it need be.
+    pub fn fits_well(&self, range: RangeIndex, to: NodeIndex) -> bool {
+        let (bytes, node) = (self.ranges[range].bytes, &self.nodes[to]);
+        self.fits(range, to)
+            && !node.disk.with(bytes).is_tight_beside(self.roomiest[node.zone].with(bytes))
+    }
+
+    /// Whether the range [fits](Self::fits) on `to`, and that node's zone may have one more of its votes:
+    /// that of `from`, or a new one.
     ///
     /// A leaving node can wait, so its vote goes to no zone that would then have more than its own
     /// had. A lost node's may. But of three zones or more, none gets half of the votes, since
     /// commits would then rest on that zone alone. Regions have limits too.
     pub fn has_room(&self, range: RangeIndex, from: Option<NodeIndex>, to: NodeIndex) -> bool {
-        if !self.region_has_room(range, from, to) {
+        if !self.fits(range, to) || !self.region_has_room(range, from, to) {
             return false;
         }
         let voters = &self.ranges[range].voters;
@@ -359,7 +396,7 @@ impl<'a> Projection<'a> {
                 let [from, to] = [from, to].map(|id| self.index(id?));
                 let range = &mut self.ranges[index];
                 if let Some(at) = range.voters.iter().position(|&voter| Some(voter) == from) {
-                    self.nodes[range.voters.remove(at)].bytes -= range.bytes;
+                    self.nodes[range.voters.remove(at)].add_bytes(-range.bytes);
                 }
                 let Some(to) = to else { return };
                 self.nodes[to].receiving += 1;
@@ -368,7 +405,7 @@ impl<'a> Projection<'a> {
                 }
                 if !range.voters.contains(&to) {
                     range.voters.push(to);
-                    self.nodes[to].bytes += range.bytes;
+                    self.nodes[to].add_bytes(range.bytes);
                 }
             }
             ChangeKind::Grow(to) => {
@@ -378,14 +415,22 @@ impl<'a> Projection<'a> {
             }
             ChangeKind::Lease(to) => {
                 let to = self.index(to);
-                let range = &mut self.ranges[index];
-                let from = std::mem::replace(&mut range.leader, to);
-                for (node, load) in [(from, -range.load), (to, range.load)] {
-                    let Some(node) = node else { continue };
-                    self.nodes[node].load += load;
+                for node in self.ranges[index].leader.into_iter().chain(to) {
                     self.nodes[node].lease_transfers += 1;
                 }
+                self.expect_lease(index, to);
             }
+        }
+    }
+
+    /// Counts a range's load for `to`, and keeps other changes from the range.
+    pub fn expect_lease(&mut self, index: RangeIndex, to: Option<NodeIndex>) {
+        let range = &mut self.ranges[index];
+        range.taken = true;
+        let from = std::mem::replace(&mut range.leader, to);
+        for (node, load) in [(from, -range.load), (to, range.load)] {
+            let Some(node) = node else { continue };
+            self.nodes[node].load += load;
         }
     }
 
@@ -401,7 +446,18 @@ impl<'a> Projection<'a> {
     }
 
     fn sort(&mut self, zone: usize) {
-        self.zones[zone].sort_by(|&a, &b| self.nodes[a].bytes.total_cmp(&self.nodes[b].bytes));
+        self.zones[zone].sort_by(|&a, &b| {
+            let (a, b) = (&self.nodes[a], &self.nodes[b]);
+            a.is_tight.cmp(&b.is_tight).then(a.bytes.total_cmp(&b.bytes))
+        });
+    }
+
+    fn find_tight_nodes(&mut self, zone: usize) {
+        let disks = self.zones[zone].iter().map(|&node| self.nodes[node].disk);
+        self.roomiest[zone] = disks.reduce(Disk::roomier).unwrap_or(Disk::new(None));
+        for &node in &self.zones[zone] {
+            self.nodes[node].is_tight = self.nodes[node].disk.is_tight_beside(self.roomiest[zone]);
+        }
     }
 }
 
@@ -416,6 +472,8 @@ fn nodes(view: &View) -> Vec<Node> {
         state: node.state,
         suitability: node.suitability,
         bytes: 0.0,
+        disk: Disk::new(node.room),
+        is_tight: false,
         load: 0.0,
         sending: 0,
         receiving: 0,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tally_types::{Key, NodeId, Position, RangeId, RangeStatus, Suitability};
+use tally_types::{Key, NodeId, Position, RangeId, RangeStatus, Room, Suitability};
 
 use super::{Cause, Usage};
 use crate::RegionLimits;
@@ -18,6 +18,8 @@ pub struct View<'a> {
     pub regions: RegionLimits,
     /// The zone whose nodes have anchored the cells so far.
     pub anchor_zone: Option<u16>,
+    /// Nodes have lately joined or left, so the data is being dealt out anew.
+    pub is_redealing: bool,
 }
 
 /// A node, as placement sees it.
@@ -33,6 +35,8 @@ pub struct NodeView {
     pub state: NodeState,
     /// How good a place for leases it is.
     pub suitability: Suitability,
+    /// The room on its disk, if it has said.
+    pub room: Option<Room>,
 }
 
 /// What a node can be used for, from best to worst.
@@ -42,7 +46,7 @@ pub enum NodeState {
     Fit,
     /// Calls queue for the node. It takes no more leases, but balancing may take some from it.
     Overloaded,
-    /// The node says that it should take no leases, or it has a broken link, or its report is late.
+    /// The node says that it should take no leases, or it has a broken link or a full disk, or its report is late.
     /// It is given replicas when they need a place, but not for balance.
     Unfit,
     /// The node has stopped reporting, or its disk hangs, but it may well be back.
@@ -71,6 +75,8 @@ pub struct RangeView<'a> {
     pub freedom: Freedom,
     /// The time since the range last split.
     pub age: Duration,
+    /// The node that lost the lease or gave it up unasked, and the time since the lease last moved.
+    pub displaced: Option<(NodeId, Duration)>,
 }
 
 /// What placement may do with a range, from least to most.
@@ -96,6 +102,29 @@ pub struct Plan {
     pub changes: Vec<(PlannedChange, Cause)>,
     /// For the next [`View`]. `None` if there are too few zones for cells.
     pub anchor_zone: Option<u16>,
+    /// Whether the splits that operators order should wait.
+    pub spread: Spread,
+}
+
+/// How far a new cluster has got with giving each cell a range. Until it has, ordered splits wait for the moves:
+/// a split copies nothing, but each piece that has to move afterwards takes five snapshots. Splits for load
+/// do not wait, since one node would bear that load meanwhile.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Spread {
+    /// Ranges are on their way, and splits should wait for them.
+    Moving,
+    /// The ranges are spread as well as this many can be.
+    AtRest(usize),
+    /// There are enough ranges, or there is only one cell.
+    #[default]
+    Done,
+}
+
+impl Spread {
+    /// Whether a cluster that now has this many ranges may make more.
+    pub fn allows_splits(self, ranges: usize) -> bool {
+        self == Self::Done || self == Self::AtRest(ranges)
+    }
 }
 
 /// One thing for one range to do.

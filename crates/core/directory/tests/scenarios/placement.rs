@@ -49,7 +49,7 @@ fn heirs<'a>(toy: &'a Toy, old: &'a Descriptor) -> impl Iterator<Item = &'a Desc
 }
 
 /// Of every node that holds a replica.
-fn bytes(toy: &Toy) -> BTreeMap<NodeId, f64> {
+pub fn bytes(toy: &Toy) -> BTreeMap<NodeId, f64> {
     let mut bytes = BTreeMap::new();
     for descriptor in toy.ranges.iter().map(Range::descriptor) {
         for &voter in &descriptor.voters {
@@ -60,7 +60,7 @@ fn bytes(toy: &Toy) -> BTreeMap<NodeId, f64> {
 }
 
 /// Per core, of every node that holds a replica and can lead.
-fn loads(toy: &Toy) -> BTreeMap<NodeId, f64> {
+pub fn loads(toy: &Toy) -> BTreeMap<NodeId, f64> {
     let load = |id: NodeId| {
         let rates = toy.ranges.led_by(id).map(|range| toy.traffic.rate(&range.descriptor().span));
         (id, rates.sum::<f64>() / f64::from(toy.nodes[&id].member.cores))
@@ -76,7 +76,7 @@ fn deviation(values: impl Iterator<Item = f64>) -> f64 {
 }
 
 #[track_caller]
-fn assert_even(values: BTreeMap<NodeId, f64>, nodes: usize) {
+pub fn assert_even(values: BTreeMap<NodeId, f64>, nodes: usize) {
     assert_eq!(values.len(), nodes);
     assert!(deviation(values.values().copied()) <= 0.15, "{values:.0?}");
 }
@@ -167,7 +167,7 @@ fn measurements_that_jitter_move_next_to_nothing_but_a_real_change_is_followed()
 }
 
 /// The benchmark's standard mix on a million accounts, which are scattered as `seed` says.
-fn standard_mix(transfers: f64, seed: u64) -> Vec<Heat> {
+pub fn standard_mix(transfers: f64, seed: u64) -> Vec<Heat> {
     let account = |rank: u64| {
         let key = (rank + seed * 1000).pow(3) % 59_999_999;
         key..key + 1

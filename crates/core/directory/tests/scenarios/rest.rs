@@ -36,6 +36,7 @@ fn range(id: u64, voters: [u16; 5]) -> RangeStatus {
 #[test]
 fn a_large_range_that_is_stuck_between_two_cells_does_not_chase_the_others_back_and_forth() {
     let node = |id| NodeView {
+        room: None,
         id: NodeId(id),
         zone: Some((id - 1) % 5),
         cores: 1,
@@ -52,9 +53,18 @@ fn a_large_range_that_is_stuck_between_two_cells_does_not_chase_the_others_back_
             let mut usage = Usage::default();
             usage.bytes = if is_stuck { 600_000 } else { 8_000 };
             let freedom = if is_stuck { Freedom::Stuck } else { Freedom::LeaseJustMoved };
-            RangeView { status, usage, hot_key: None, pending: None, freedom, age: Duration::MAX }
+            RangeView {
+                status,
+                usage,
+                hot_key: None,
+                pending: None,
+                freedom,
+                age: Duration::MAX,
+                displaced: None,
+            }
         });
         let view = View {
+            is_redealing: false,
             nodes: (1..=7).map(node).collect(),
             ranges: views.collect(),
             regions: Default::default(),

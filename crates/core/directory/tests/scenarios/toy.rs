@@ -14,8 +14,8 @@ use std::{
 use tally_directory::{DirectoryLeader, Placed, Policy, Task, placement::Cause};
 use tally_types::{
     DataRequest, DirectoryRequest, Failure, Health, Member, NodeId, Order, Position, RangeId,
-    RangeStatus, Regions, Rejection, Report, ReportResponse, Request, Reshape, Response, Setup,
-    Timestamp, Uptime,
+    RangeStatus, Regions, Rejection, Report, ReportResponse, Request, Reshape, Response, Room,
+    Setup, Timestamp, Uptime,
 };
 
 pub use ranges::{Range, Ranges};
@@ -37,6 +37,8 @@ pub struct Node {
     pub setup: Arc<Setup>,
     /// It works, but its reports do not reach the directory leader.
     pub unheard: bool,
+    /// The size of its disk, if it reports its room. A fiftieth is the reserve.
+    pub disk: Option<u64>,
 }
 
 /// What becomes of the directory leader's writes.
@@ -69,6 +71,8 @@ pub struct Toy {
     pub ranges: Ranges,
     pub rows: Rows,
     pub traffic: Traffic,
+    /// The room that every node reports, if they share one disk.
+    pub shared_disk: Option<Room>,
     pub writes: Writes,
     pub delayed: Vec<Request>,
     /// Every change that the directory leader has asked for.
@@ -109,6 +113,7 @@ impl Toy {
             ranges: Ranges::found((1..=nodes.min(5)).map(NodeId).collect()),
             rows: Rows::default(),
             traffic: Traffic::default(),
+            shared_disk: None,
             writes: Writes::Work,
             delayed: Vec::new(),
             asked: Vec::new(),
@@ -156,7 +161,8 @@ impl Toy {
         let [peer, grpc, http] = ["peer", "grpc", "http"].map(|port| format!("node{id}:{port}"));
         let member = Member { id, zone, cores: 4, peer, grpc, http };
         let (broken_links, setup) = (Vec::new(), self.setup());
-        let node = Node { member, up: true, fit: true, broken_links, setup, unheard: false };
+        let node =
+            Node { member, up: true, fit: true, broken_links, setup, unheard: false, disk: None };
         self.nodes.insert(id, node);
     }
 
@@ -338,6 +344,7 @@ impl Toy {
             if !(tick + u64::from(id.0) * 37).is_multiple_of(100) && !changed.contains(id) {
                 continue;
             }
+            let room = self.shared_disk.or_else(|| self.room(*id));
             let status = |range: &Range| {
                 let span = &range.route.descriptor.span;
                 let is_watched = self.now >= range.since + seconds(1);
@@ -358,6 +365,7 @@ impl Toy {
                     fit: node.fit,
                     broken_links: node.broken_links.clone(),
                     setup: node.setup.clone(),
+                    room,
                     ..Health::default()
                 },
                 leases: self.ranges.led_by(*id).map(status).collect(),
@@ -373,6 +381,13 @@ impl Toy {
                 self.directory_leader.take_report(self.now, NOBODY, report, Default::default())
             });
         }
+    }
+
+    pub fn room(&self, node: NodeId) -> Option<Room> {
+        let capacity = self.nodes[&node].disk?;
+        let held = self.ranges.iter().map(Range::descriptor).filter(|it| it.voters.contains(&node));
+        let used: u64 = held.map(|it| self.traffic.size(&it.span).bytes).sum();
+        Some(Room { capacity, free: capacity.saturating_sub(used), reserve: capacity / 50 + 1 })
     }
 
     pub fn range(&self, id: RangeId) -> &Range {

@@ -30,6 +30,10 @@ pub struct Heat(pub Range<u64>, pub f64);
 pub struct Traffic {
     pub heats: Vec<Heat>,
     pub bytes_per_key: u64,
+    /// The history that the load has left: bytes for each operation a second.
+    pub bytes_per_rate: f64,
+    /// Some keys, and the bytes that each of them has besides.
+    pub cold: Option<(Range<u64>, u64)>,
     /// Whether the hot keys are payers that coordinate their own transfers.
     pub has_hot_payers: bool,
     /// By what fraction of the load each measurement is off besides, as stalls and bursts make it.
@@ -41,7 +45,10 @@ impl Traffic {
     pub fn size(&self, span: &Span) -> Size {
         let Range { start, end } = keys(span);
         let middle = (end - start > 1).then(|| at(start.midpoint(end)));
-        Size { bytes: (end - start) * self.bytes_per_key, middle }
+        let history = (self.rate(span) * self.bytes_per_rate) as u64;
+        let cold =
+            self.cold.as_ref().map_or(0, |(cold, bytes)| shared(&(start..end), cold) * bytes);
+        Size { bytes: (end - start) * self.bytes_per_key + history + cold, middle }
     }
 
     pub fn rate(&self, span: &Span) -> f64 {
@@ -75,8 +82,7 @@ impl Traffic {
 
     fn rate_of(&self, keys: Range<u64>) -> f64 {
         let rate = |Heat(hot, rate): &Heat| {
-            let shared = keys.end.min(hot.end).saturating_sub(keys.start.max(hot.start));
-            rate * shared as f64 / (hot.end - hot.start) as f64
+            rate * shared(&keys, hot) as f64 / (hot.end - hot.start) as f64
         };
         self.heats.iter().map(rate).sum()
     }
@@ -86,6 +92,10 @@ impl Traffic {
         self.noise = self.noise.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
         f64::from((self.noise >> 32) as i32) / f64::from(i32::MAX)
     }
+}
+
+fn shared(a: &Range<u64>, b: &Range<u64>) -> u64 {
+    a.end.min(b.end).saturating_sub(a.start.max(b.start))
 }
 
 fn keys(span: &Span) -> Range<u64> {
