@@ -22,6 +22,8 @@ pub struct Node {
     pub orders: DutyHistory,
     /// It is decommissioned: it was told to leave, and no range has it.
     pub has_left: bool,
+    /// Since when no range has had it, if it is leaving.
+    pub unneeded_since: Option<Uptime>,
     /// When the node last reported to this directory leader, and its health then.
     pub heard: Option<(Uptime, Health)>,
     /// When it last reported a disk that works.
@@ -117,7 +119,7 @@ impl NodeTable {
     /// Sets a node's duty, and the orders that led to it.
     pub fn assign(&mut self, id: NodeId, duty: Duty, orders: DutyHistory) {
         let node = self.get_or_insert(id);
-        (node.duty, node.orders) = (duty, orders);
+        (node.duty, node.orders, node.unneeded_since) = (duty, orders, None);
         let has_left = node.has_left && duty == Duty::Decommission;
         self.set_has_left(id, has_left);
     }

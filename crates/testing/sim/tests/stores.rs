@@ -145,6 +145,33 @@ fn two_ids_are_enough_to_replace_a_machine_again_and_again() {
 }
 
 #[test]
+fn a_leaver_that_misses_its_removal_drops_its_replicas_before_it_is_refused() {
+    let mut layout = Layout { spares: 1, ..Layout::plain(3) };
+    layout.policy.automatic = true;
+    let mut scene = Scene::without(&layout, &[(ALICE, 2), (BOB, 3)], &[N4]);
+    for range in [RangeId::DIRECTORY, RangeId::FIRST_DATA] {
+        scene.ask(async move |client| client.raw.move_lease(range, N2).await);
+    }
+    scene.start(N4);
+    scene.run_for(ms(3000));
+    scene.ask(async move |client| client.raw.assign(N1, Duty::Decommission, None).await);
+    scene.network.cut(&[N1], &[N2, N3, N4]);
+    let ranges =
+        [RangeId::DIRECTORY, RangeId::FIRST_DATA, scene.range_of(ALICE), scene.range_of(BOB)];
+    let is_removed = |world: &mut World| {
+        let has_it =
+            |range| world.replica(N2, range).unwrap().descriptor().members().any(|it| it == N1);
+        !ranges.into_iter().any(has_it)
+    };
+    assert!(scene.run_until(ms(10), ms(1900), is_removed));
+    scene.run_for(ms(300));
+    scene.network.heal();
+    assert!(scene.status(N1).unwrap().replicas > 0);
+    assert!(scene.run_until(ms(100), ms(10_000), |world| world.status(N1).unwrap().replicas == 0));
+    scene.verify();
+}
+
+#[test]
 fn a_blackout_costs_one_longest_lease_and_no_more() {
     let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 1), (BOB, 2)]);
     black_out(&mut scene);

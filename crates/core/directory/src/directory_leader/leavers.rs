@@ -18,6 +18,9 @@ use crate::{
 
 /// A review reads the whole range table, if some node has just given up its last replica.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a node that no range needs is given to drop its replicas. One that has missed its removal learns
+/// of it only from the directory, and cannot ask once it is refused.
+const TIDYING_TIMEOUT: Duration = Duration::from_secs(6);
 
 impl<C: Copy> DirectoryLeader<C> {
     pub(super) fn review_leavers(&mut self, now: Uptime) {
@@ -33,7 +36,8 @@ impl<C: Copy> DirectoryLeader<C> {
             // A move that an earlier directory leader ordered can still reach a node that has left.
             // The range needs its vote until it has been moved away again.
             let is_needed = self.is_needed(id);
-            if has_left == is_needed && (has_left || self.knows_every_range(now)) {
+            let is_tidying = self.is_tidying(now, id, is_needed);
+            if has_left == is_needed && (has_left || !is_tidying && self.knows_every_range(now)) {
                 self.node_table.set_has_left(id, !is_needed);
                 self.store.force_put(self.fact_of_duty(id));
             }
@@ -58,6 +62,15 @@ impl<C: Copy> DirectoryLeader<C> {
     fn is_needed(&self, id: NodeId) -> bool {
         self.range_table.holding(id).replicas > 0
             || self.jobs.values().any(|job| job.kind.targets().contains(&id))
+    }
+
+    /// Whether a node that has lately ceased to be needed still reports replicas.
+    fn is_tidying(&mut self, now: Uptime, id: NodeId, is_needed: bool) -> bool {
+        let node = self.node_table.get_or_insert(id);
+        node.unneeded_since = (!is_needed).then(|| node.unneeded_since.unwrap_or(now));
+        // It times only the nodes that it shares a range with.
+        node.health(now).is_some_and(|health| !health.peers.is_empty())
+            && node.unneeded_since.is_some_and(|since| now - since < TIDYING_TIMEOUT)
     }
 
     /// Whether every range is listed, is stored as it is listed, and has been reported lately.
