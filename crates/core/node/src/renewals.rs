@@ -21,7 +21,7 @@ use tally_types::{Interval, NodeId, Timestamp, Uptime};
 
 /// What is left of a remembered wait after one heartbeat. That halves it in seven seconds.
 const DECAY: f64 = 0.99;
-/// A peer's own stall is remembered twenty times as long, up to this length. One of under 100 ms
+/// A peer's own stall is remembered twenty times as long, up to this length. One of under 80 ms
 /// changes nothing, and one of this length adds about half a second to a failover.
 const BRIEF_STALL: Duration = Duration::from_millis(300);
 const BRIEF_STALL_DECAY: f64 = 0.9995;

@@ -14,7 +14,12 @@ pub const MAX_REDO_DELAY: Duration = ms(20);
 pub const HEARTBEAT_INTERVAL: Duration = ms(100);
 /// How far beyond its clock's `latest` a leader asks for its lease to reach, while its heartbeats
 /// are answered promptly. This bounds the time to fail over.
-pub const MIN_LEASE_DURATION: Duration = ms(400);
+pub const MIN_LEASE_DURATION: Duration = ms(350);
+/// The shortest election timeout. A pause of a whole process that is a heartbeat shorter costs no lease.
+const MIN_ELECTION_TIMEOUT: Duration = ms(300);
+/// How far a lease may reach beyond the `latest` of a clock that is at the limit of uncertainty.
+/// Restarted nodes rely on every release having kept to it.
+const LEASE_AT_THE_LIMIT: Duration = ms(400);
 /// The longest lease that a leader asks for, however late its heartbeats are answered. It is also
 /// the longest silence that is excused because a node was busy.
 pub const MAX_LEASE_DURATION: Duration = ms(1200);
@@ -70,10 +75,15 @@ pub const CAMPAIGN_BACKOFF: Duration = ms(3000);
 /// ends about when the lease does. A leader with no renewal for this long steps down (Raft's
 /// check-quorum).
 pub const fn election_timeout(lease_duration: Duration) -> Duration {
-    ms(lease_duration.as_millis() as u64 * 3 / 4)
+    let timeout = ms(lease_duration.as_millis() as u64 * 3 / 4);
+    if timeout.as_millis() > MIN_ELECTION_TIMEOUT.as_millis() {
+        timeout
+    } else {
+        MIN_ELECTION_TIMEOUT
+    }
 }
 
-/// The lease that has this [`election_timeout`].
+/// The lease that has this [`election_timeout`], if that is over the shortest.
 pub fn lease_duration(election_timeout: Duration) -> Duration {
     election_timeout * 4 / 3
 }
@@ -94,7 +104,7 @@ pub const fn leader_stickiness(election_timeout: Duration) -> Duration {
 /// again after a blackout. It must not depend on the lease durations that are in use, which a
 /// restarted node cannot know. A clock at the limit still gets the shortest lease.
 pub fn max_lease_ahead(epsilon_limit: Duration) -> Duration {
-    (epsilon_limit * 2 + MIN_LEASE_DURATION).max(MAX_LEASE_DURATION)
+    (epsilon_limit * 2 + LEASE_AT_THE_LIMIT).max(MAX_LEASE_DURATION)
 }
 
 /// How far beyond true time a follower's promise can reach if the leader's clock lies. A follower

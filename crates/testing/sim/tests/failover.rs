@@ -66,7 +66,7 @@ fn leases_lost(scene: &Scene) -> u64 {
 
 #[test]
 fn a_killed_leader_is_soon_replaced() {
-    fails_over_within(500, |scene| scene.kill(LEADER));
+    fails_over_within(400, |scene| scene.kill(LEADER));
 }
 
 #[test]
