@@ -99,9 +99,9 @@ impl Cadence {
     }
 
     pub fn note_logged(&mut self, write: &LogWrite) {
-        if let LogWrite::Append(entries) = write {
+        if let Some(bytes) = write.appended_bytes() {
             self.entries += 1;
-            self.bytes += entries.iter().map(|entry| entry.data.len()).sum::<usize>();
+            self.bytes += bytes;
         }
     }
 

@@ -16,6 +16,7 @@ mod install;
 mod lifecycle;
 mod lists;
 mod prefetch;
+mod raft;
 mod relay;
 mod route_lookup;
 mod status;
@@ -26,8 +27,7 @@ use std::{mem, sync::Arc};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tally_directory::DirectoryLeader;
 use tally_range::{
-    Actions, Fitness, Geography, Host, Incarnation, RaftBlock, RaftMessage, Replica, ReplicaTrust,
-    Sender, TenureId, timing,
+    Actions, Fitness, Geography, Host, Incarnation, Replica, ReplicaTrust, TenureId, timing,
 };
 use tally_routing::Router;
 use tally_storage::{Engine, Log};
@@ -45,7 +45,6 @@ use self::{
 };
 use crate::{
     Config, Counters, Executor, Frame, Input, Output, Serial,
-    admission::limits::BACKLOG_STOPS_ENTRIES,
     archiver::Archiver,
     cadence::Cadence,
     health::{HealthMonitor, quarantine::Release},
@@ -243,9 +242,12 @@ impl Node {
             Input::SessionClosed(client) => self.admission.sessions.close(client),
             Input::Logged(batch) => {
                 self.guard.logged(batch, &mut self.host);
-                let ranges = self.log.done(batch, now.uptime, &mut self.stopwatch.timings.log);
-                self.take_by_range(ranges, Clone::clone, |node, range| {
-                    node.replicas.touch_if(range, |it| it.synced(batch, &mut node.host));
+                self.host.logged(batch);
+                let mut ranges = self.log.done(batch, now.uptime, &mut self.stopwatch.timings.log);
+                let prefetch =
+                    |node: &Self, group: &[_]| node.replicas.prefetch_groups(group.iter().copied());
+                self.take_in_groups(&mut ranges, prefetch, |node, range| {
+                    node.replicas.touch_if(range, |it| it.synced(&mut node.host));
                 });
                 self.open_installed();
             }
@@ -541,25 +543,6 @@ impl Node {
         }
     }
 
-    fn take_raft(&mut self, from: Sender, block: RaftBlock) {
-        let backed_up = self.engine.is_backlog_over(BACKLOG_STOPS_ENTRIES);
-        let messages = block.into_messages().filter(|it| !(backed_up && it.has_entries()));
-        let take = |node: &mut Self, message: RaftMessage| {
-            if node.replicas.get(message.range).is_none() {
-                // A new range's first campaign comes in the same frame as the commit of its split.
-                node.advance_replicas();
-            }
-            let Some(log) = node.stopped.get(message.range) else {
-                node.with(message.range, |replica, host| replica.receive(from, message, host));
-                return;
-            };
-            if let Some(farewell) = message.farewell(log) {
-                node.outbox.raft(from.node, &farewell);
-            }
-        };
-        self.take_by_range(messages.collect(), |message| message.range, take);
-    }
-
     /// Returns whether it ticked.
     fn run_timers(&mut self) -> bool {
         let now = self.host.uptime;
@@ -671,8 +654,8 @@ impl Node {
             if replica.trust() != ReplicaTrust::Doubted {
                 self.guard.identity.note_vouching(&mut host.out.log);
             }
-            if replica.awaits(host.out.log.number) {
-                self.log.wait(range, replica.leads());
+            if let Some(batch) = replica.take_awaited_batch() {
+                self.log.wait(range, batch, replica.leads());
             }
             let events = replica.take_events();
             if !events.is_empty() {

@@ -34,12 +34,12 @@ use tally_types::{
     AdoptionStage, Descriptor, NodeId, RangeId, Uptime, prefetch, testhooks::reached,
 };
 
-pub(crate) use self::progress::MemberChange;
 use self::{
     durability::Unsynced, election::Election, log::RangeLog, regions::CommitGroups,
     reorder::ReorderBuffer, steady::Pending,
 };
 pub use self::{fetch::Fetch, trust::ReplicaTrust};
+pub(crate) use self::{progress::MemberChange, steady::Acknowledgement};
 use crate::{
     Command, Disk, Fitness, Heartbeat, Host, RaftMessage, RangeState,
     eras::Era,
@@ -67,6 +67,8 @@ pub(crate) struct Group {
     rival_groups: Option<[CommitGroups; 2]>,
     /// The last entry that was handed out to be applied. It may be a fragment of a command.
     handed_out: u64,
+    /// The last entry that must be applied as soon as it can be. Only a follower's plain redo need not.
+    last_urgent: u64,
     election: Election,
     early_appends: ReorderBuffer,
     pending: Pending,
@@ -75,6 +77,8 @@ pub(crate) struct Group {
     unsynced: VecDeque<Unsynced>,
     /// The last log batch that anything waits for, or zero.
     awaited_batch: u64,
+    /// See [`Self::take_awaited_batch`].
+    reported_batch: u64,
     entry_bytes: usize,
 }
 
@@ -98,6 +102,7 @@ impl Group {
             ..raft::Config::default()
         };
         let log = RangeLog::open(state, stored, host);
+        let last_urgent = log.stored().last_index;
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         let node = RawNode::new(&config, log, &silent).expect("the configuration is valid");
         let election = Election::new(eager, host.uptime);
@@ -113,12 +118,14 @@ impl Group {
             is_confined: false,
             rival_groups: None,
             handed_out: state.applied.index,
+            last_urgent,
             election,
             early_appends: ReorderBuffer::default(),
             pending: Pending::default(),
             written: [0; 3],
             unsynced: VecDeque::new(),
             awaited_batch: 0,
+            reported_batch: 0,
             entry_bytes: host.incarnation.sizes.entry_bytes,
         };
         group.written = group.hard_state();
@@ -412,8 +419,8 @@ impl Group {
 
     /// Prefetches what the group points to. The group itself should be in the cache by now.
     pub fn prefetch_parts(&self) {
-        self.log().prefetch_ends();
-        self.unsynced.front().into_iter().for_each(prefetch);
+        self.log().prefetch_end();
+        self.unsynced.back().into_iter().for_each(prefetch);
         if self.is_leader() {
             self.node.raft.prs().iter().for_each(|(_, progress)| prefetch(progress));
         }

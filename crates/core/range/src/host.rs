@@ -1,6 +1,10 @@
 //! What a node shares with its replicas, and what they ask the node to do.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use rand::{RngExt, rngs::SmallRng};
 use tally_storage::{Log, LogWrite, Write};
@@ -12,7 +16,7 @@ use tally_types::{
 
 use crate::{
     Answers, Child, Fetch, Geography, LeaderChecks, Meetings, NodeCeiling, RaftMessage, StoreId,
-    Writes, timing,
+    Writes, group::Acknowledgement, timing,
 };
 
 /// The node, as a replica sees it: the time, the progress of its stores, the state that its ranges
@@ -68,6 +72,9 @@ pub struct Host {
     /// The leader checks, for which strong reads wait.
     pub checks: LeaderChecks,
 
+    /// Followers' acknowledgements, in the order of the log batches that they wait for.
+    acknowledgements: VecDeque<Acknowledgement>,
+
     /// What replicas want done.
     pub out: Actions,
 }
@@ -102,6 +109,7 @@ impl Host {
                 fullness: Fullness::Roomy,
                 fullness_changed: Uptime::ZERO,
                 sync_time: Duration::ZERO,
+                logged: 0,
                 written: 0,
                 flushed: 0,
             },
@@ -120,6 +128,7 @@ impl Host {
             ended_joints: BTreeMap::new(),
             meetings: Meetings::default(),
             checks: LeaderChecks::default(),
+            acknowledgements: VecDeque::new(),
             out: Actions::default(),
         }
     }
@@ -167,6 +176,32 @@ impl Host {
     /// Whether the node should lead `range`. The directory's lease waits for nothing that the directory gives.
     pub(crate) fn fitness_for(&self, range: RangeId) -> Fitness {
         if range == RangeId::DIRECTORY { self.own_fitness } else { self.fitness }
+    }
+
+    /// Sends an acknowledgement once its log batch is synced.
+    pub(crate) fn acknowledge(&mut self, acknowledgement: Acknowledgement) {
+        if acknowledgement.batch <= self.stores.logged {
+            return self.out.messages.push(acknowledgement.message());
+        }
+        self.acknowledgements.push_back(acknowledgement);
+    }
+
+    /// Whether some acknowledgement waits for the log batch being filled.
+    pub fn has_acknowledged(&self) -> bool {
+        self.acknowledgements.back().is_some_and(|last| last.batch == self.out.log.number)
+    }
+
+    /// Drops the acknowledgements of a replica that closes, since its entries may be dropped before they are synced.
+    pub(crate) fn withdraw_acknowledgements(&mut self, range: RangeId) {
+        self.acknowledgements.retain(|it| it.range != range);
+    }
+
+    /// Notes that the log has done all batches up to this one.
+    pub fn logged(&mut self, batch: u64) {
+        self.stores.logged = self.stores.logged.max(batch);
+        while let Some(done) = self.acknowledgements.pop_front_if(|next| next.batch <= batch) {
+            self.out.messages.push(done.message());
+        }
     }
 
     /// Has the engine drop a span whose data nothing replaces.
@@ -230,6 +265,8 @@ pub struct Stores {
     pub fullness_changed: Uptime,
     /// About the longest that a sync of the log has lately taken.
     pub sync_time: Duration,
+    /// The last log batch that is done.
+    pub logged: u64,
     /// The last engine batch that queries can see.
     pub written: u64,
     /// The last engine batch that would survive a crash.

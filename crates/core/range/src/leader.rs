@@ -199,6 +199,11 @@ impl Leader {
         }
     }
 
+    /// Whether a tenure is running, and no request waits to change the range.
+    pub fn is_only_serving(&self) -> bool {
+        self.tenure().is_some() && self.admin_requests.is_empty()
+    }
+
     /// The clock's present reading, if a tenure is running and the lease covers that reading.
     #[inline]
     pub fn leased_clock(&self, host: &mut Host) -> Option<Interval> {

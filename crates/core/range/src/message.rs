@@ -295,6 +295,11 @@ impl RaftMessage {
         LogPoint { index: self.index, term: self.log_term }
     }
 
+    /// Whether it has entries, and none of them changes the members.
+    pub(crate) fn has_only_normal_entries(&self) -> bool {
+        self.has_entries() && self.entries.iter().all(|entry| entry.context.is_none())
+    }
+
     pub(crate) fn take_entries(&mut self) -> impl ExactSizeIterator<Item = Entry> {
         let previous = self.index;
         self.entries.drain(..).enumerate().map(move |(place, entry)| Entry {

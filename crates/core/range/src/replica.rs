@@ -155,6 +155,7 @@ impl Replica {
         self.defect(host);
         self.resign(host);
         self.deferred.abandon(&mut host.out);
+        host.withdraw_acknowledgements(self.state.descriptor.id);
         self.retry_queue(true, host);
         self.group.log().stored().clone()
     }
@@ -274,9 +275,9 @@ impl Replica {
         self.group.log().bytes()
     }
 
-    /// Whether the replica waits for this log batch to be synced.
-    pub fn awaits(&self, batch: u64) -> bool {
-        self.group.awaits(batch)
+    /// A log batch of whose sync the replica must [hear](Self::synced), unless it has said so before.
+    pub fn take_awaited_batch(&mut self) -> Option<u64> {
+        self.group.take_awaited_batch()
     }
 
     /// The log index up to which queries of the engine see the range's changes.
@@ -291,13 +292,16 @@ impl Replica {
         }
     }
 
-    /// Takes a message from another member, whose store is judged by this replica's store table.
-    pub fn receive(&mut self, from: Sender, mut message: RaftMessage, host: &mut Host) {
+    /// Takes a message from another member, whose store is judged by this replica's store table. Returns false if
+    /// that has left no events, and the replica need not be advanced.
+    pub fn receive(&mut self, from: Sender, mut message: RaftMessage, host: &mut Host) -> bool {
         if self.is_from_other_history(from, &message) {
-            return reached("vote across two histories dropped");
+            reached("vote across two histories dropped");
+            return false;
         }
         if !host.has_room() && !self.has_room_for(&message, host) {
-            return reached("entries dropped for a full disk");
+            reached("entries dropped for a full disk");
+            return false;
         }
         // An append counts for no more or less for its sender's store.
         if !message.is_append()
@@ -305,20 +309,37 @@ impl Replica {
         {
             // A newcomer knows that it is one. This process has been replaced as it ran.
             if message.is_acknowledgement() && message.vote_trust == VoteTrust::Trusted {
-                return reached("acknowledgement of a replaced store dropped");
+                reached("acknowledgement of a replaced store dropped");
+                return false;
             }
             message.vote_trust = message.vote_trust.at_most(disk);
         }
-        if !self.group.receive_steady(from.node, &mut message) {
-            self.group.receive(from.node, message, &self.state.descriptor, host);
-            self.follow_role(host);
+        if self.group.receive_steady(from.node, &mut message, host) {
+            self.stall.observe(self.group.committed(), self.group.last_index(), host.uptime);
+            return !(self.group.can_wait() && self.is_calm());
+        }
+        self.group.follow_syncs(host);
+        self.group.receive(from.node, message, &self.state.descriptor, host);
+        self.follow_role(host);
+        true
+    }
+
+    /// Whether nothing waits for a follower to apply its redo, or for a leader's last followers.
+    fn is_calm(&self) -> bool {
+        match &self.leader {
+            Some(leader) => leader.is_only_serving(),
+            None => {
+                self.is_caught_up()
+                    && !self.safe.is_awaited()
+                    && self.deferred.is_empty()
+                    && !self.has_queues()
+            }
         }
     }
 
-    /// Notes that the log has synced up to this batch. It leaves no events, and returns whether the replica must be
-    /// advanced.
-    pub fn synced(&mut self, batch: u64, host: &mut Host) -> bool {
-        self.group.synced(batch, host);
+    /// Notes that the log has synced a batch. It leaves no events, and returns whether the replica must be advanced.
+    pub fn synced(&mut self, host: &mut Host) -> bool {
+        self.group.follow_syncs(host);
         self.group.has_work()
     }
 
@@ -334,20 +355,31 @@ impl Replica {
         self.group.rests_until().filter(|_| !has_timers).unwrap_or(Uptime::ZERO)
     }
 
-    /// Prefetches what the replica points to, as far as every entry touches it. The replica itself should be in the
-    /// cache by now.
-    pub fn prefetch_parts(&self) {
+    /// Prefetches as much of the replica as a plain append or acknowledgement touches.
+    pub fn prefetch_group(&self) {
+        prefetch(&self.group);
+        prefetch(&self.stall);
+        prefetch(&self.safe);
+        prefetch(&self.leader);
+    }
+
+    /// Prefetches what that part points to. The part itself should be in the cache by now.
+    pub fn prefetch_group_parts(&self) {
         self.group.prefetch_parts();
+    }
+
+    /// The same for all of the replica.
+    pub fn prefetch_parts(&self) {
         prefetch(&self.state.descriptor.generation);
-        self.state.eras.prefetch();
-        self.state.locks.prefetch();
         if let Some(leader) = &self.leader {
+            self.group.prefetch_parts();
             prefetch(&**leader);
         }
     }
 
     /// Call every [`TICK`](crate::timing::TICK), unless the replica [rests](Self::rests_until).
     pub fn tick(&mut self, host: &mut Host) {
+        self.group.follow_syncs(host);
         self.stall.observe(self.group.committed(), self.group.last_index(), host.uptime);
         if let Some(leader) = &self.leader
             && leader.lease.has_lost_quorum(host.lease_duration, host.uptime)
@@ -425,6 +457,7 @@ impl Replica {
     /// Does what is due, and returns whether there is more. `may_absorb` says whether a merged
     /// neighbour's keys are free on this node.
     pub fn advance(&mut self, host: &mut Host, may_absorb: impl Fn(&RangeState) -> bool) -> bool {
+        self.group.follow_syncs(host);
         self.resume_inputs(host);
         self.lead(host, Leader::drain_effects);
         if self.group.has_work() {

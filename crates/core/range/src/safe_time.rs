@@ -34,6 +34,11 @@ impl SafeTime {
         self.reached
     }
 
+    /// Whether some safe point waits for entries to be applied.
+    pub fn is_awaited(&self) -> bool {
+        self.awaited.is_some()
+    }
+
     /// Notes that the entry at `index` opened a tenure. That tenure writes above `high` but, if
     /// clocks have been wrong, perhaps not above the safe times that its predecessors published.
     pub fn opened(&mut self, index: u64, high: Timestamp) {

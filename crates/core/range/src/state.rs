@@ -106,8 +106,16 @@ impl Command {
         let body = if let Self::Redo { redo, .. } = self { &redo.body[..] } else { &[] };
         let mut data = Vec::with_capacity(body.len() + 48);
         versioned::append(self, &mut data);
+        assert_eq!(Self::is_redo(&data), matches!(self, Self::Redo { .. }));
         data.extend_from_slice(body);
         data
+    }
+
+    /// Whether a log entry's data are a whole `Redo`.
+    pub(crate) fn is_redo(mut data: &[u8]) -> bool {
+        /// That variant's place in the list.
+        const REDO: u32 = 23;
+        matches!(versioned::take::<u32, u32>(&mut data), Ok(REDO))
     }
 
     /// Reads a log entry's data.

@@ -1,5 +1,8 @@
 //! The Raft log that all of a node's ranges share.
 
+use std::borrow::Cow;
+
+use bytes::Bytes;
 pub use raft::eraftpb::{Entry, HardState};
 pub use tally_types::LogPoint;
 use tally_types::RangeId;
@@ -11,12 +14,45 @@ use crate::Result;
 pub enum LogWrite {
     /// Adds consecutive entries, in place of any at or after the first one's index.
     Append(Vec<Entry>),
+    /// Adds one normal entry with no context, as `Append` would, and replaces the commit index. Nearly every change is
+    /// such a one, and it needs no allocation.
+    Push {
+        /// The entry's index and term.
+        point: LogPoint,
+        /// Its contents.
+        data: Bytes,
+        /// The commit index.
+        commit: u64,
+    },
     /// Replaces the term, vote and commit index.
     HardState(HardState),
     /// Drops the entries up to and including this one, which becomes the base.
     Truncate(LogPoint),
     /// Drops every entry, and makes this the base. The hard state stays.
     Reset(LogPoint),
+}
+
+impl LogWrite {
+    /// The entries that it adds.
+    pub fn entries(&self) -> Cow<'_, [Entry]> {
+        match self {
+            Self::Append(entries) => entries.into(),
+            Self::Push { point: LogPoint { index, term }, data, .. } => {
+                let (index, term, data) = (*index, *term, data.clone());
+                vec![Entry { index, term, data, ..Entry::default() }].into()
+            }
+            _ => Cow::Borrowed(&[]),
+        }
+    }
+
+    /// The size of those entries' data, unless it is another kind of change.
+    pub fn appended_bytes(&self) -> Option<usize> {
+        match self {
+            Self::Append(entries) => Some(entries.iter().map(|entry| entry.data.len()).sum()),
+            Self::Push { data, .. } => Some(data.len()),
+            _ => None,
+        }
+    }
 }
 
 /// One range's log, as found after a restart.

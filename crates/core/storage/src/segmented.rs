@@ -44,14 +44,17 @@ use std::sync::atomic::AtomicBool;
 use parking_lot::Mutex;
 use tally_types::RangeId;
 
+use self::{batch::Outgoing, index::Index, writer::Writer};
 pub use self::{
     folder::{Access as FileAccess, File, FileKind, FileName, Folder, PAGE},
     outline::Outline,
     salvage::Import,
     sector::SECTOR,
 };
-use self::{index::Index, writer::Writer};
 use crate::{Entry, Log, LogWrite, Result, StoredLog};
+
+/// The ranges of so many changes are fetched together.
+const PREFETCH_GROUP: usize = 32;
 
 /// A [`SegmentedLog`]'s settings. A log can be opened with others than it was written with.
 #[derive(Clone, Copy, Debug)]
@@ -141,17 +144,18 @@ impl<F: Folder> Log for SegmentedLog<F> {
         writer.check()?;
         let (mut index, mut entries, mut bytes) =
             (self.index.lock(), Vec::with_capacity(writes.len()), 0);
-        for (range, write) in writes {
+        for (place, (range, write)) in writes.iter().enumerate() {
+            if place.is_multiple_of(PREFETCH_GROUP) {
+                index.prefetch(writes[place..].iter().take(PREFETCH_GROUP).map(|it| it.0));
+            }
             if bytes >= self.options.max_file_bytes / 4 {
                 drop(index);
                 self.write_batch(writer, &mut entries)?;
                 (index, bytes) = (self.index.lock(), 0);
             }
             index.apply(*range, write);
-            if let LogWrite::Append(appended) = write {
-                entries.extend(appended.iter().map(|entry| (*range, entry)));
-                bytes += appended.iter().map(|entry| entry.data.len()).sum::<usize>();
-            }
+            Outgoing::list(*range, write, &mut entries);
+            bytes += write.appended_bytes().unwrap_or(0);
         }
         let is_due = !entries.is_empty() || sync && index.has_changes();
         drop(index);

@@ -5,7 +5,7 @@ mod log;
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use tally_node::{BootToken, EngineBatch, Fetch, Input, LogBatch};
-use tally_storage::{Answer, Archive, Engine, Error, Log, LogPoint, LogWrite, MemoryEngine, Query};
+use tally_storage::{Answer, Archive, Engine, Error, Log, LogPoint, MemoryEngine, Query};
 use tally_types::{Denylist, NodeId, RangeId};
 
 use self::log::SimLog;
@@ -175,7 +175,7 @@ impl Backlog {
             let writes = Vec::from_iter(self.log.drain(..).flat_map(|(batch, _)| batch.writes));
             disk.log.begin_write(&writes, boot_token.is_some()).expect(INFALLIBLE);
             for (range, write) in &writes {
-                let LogWrite::Append(entries) = write else { continue };
+                let entries = write.entries();
                 let points = entries.iter().map(|it| LogPoint { index: it.index, term: it.term });
                 self.appended.extend(points.map(|point| (*range, point)));
             }

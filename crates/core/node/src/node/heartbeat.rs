@@ -28,8 +28,11 @@ use crate::{
     store::queries::Job,
 };
 
-/// A changing range's size is estimated this often.
+/// A changing range's size is estimated this often. In between, its leader adds what it logs.
 const MEASURE_EVERY: Duration = Duration::from_secs(3);
+/// A node that leads more ranges than this takes longer to go round them, but at most so many times as long.
+const MEASURED_AT_ONCE: usize = 24;
+const MAX_MEASURE_ROUNDS: usize = 10;
 /// Rows evicted from memory at one heartbeat, which keeps the pause short. More are evicted if that
 /// does not keep up.
 const EVICTIONS_PER_HEARTBEAT: usize = 20_000;
@@ -133,12 +136,19 @@ impl Node {
         // The last quarter of the room is left for the rows that are really used.
         let room = (self.config.limits.cached_rows / 4 * 3).saturating_sub(cached);
         let mut room = room.min(MAX_PRELOADING_ROWS);
-        self.with_each(|replica, host| {
-            replica.sweep((excess * cached_in(replica)).div_ceil(cached.max(1)), host);
-            room = room.saturating_sub(replica.preload_rows(room, host));
+        self.take_by_range(self.replicas.ids(), Clone::clone, |node, range| {
+            let mut sweep = |replica: &mut tally_range::Replica, host: &mut _| {
+                replica.sweep((excess * cached_in(replica)).div_ceil(cached.max(1)), host);
+                room = room.saturating_sub(replica.preload_rows(room, host));
+                node.router.learn(replica.route());
+                // A follower only truncates its log.
+                replica.leads()
+            };
+            if node.replicas.touch_if(range, |replica| sweep(replica, &mut node.host)) {
+                node.with(range, |_, _| {});
+            }
         });
 
-        self.replicas.iter().for_each(|replica| self.router.learn(replica.route()));
         self.measure();
         self.host.lease_duration = self.renewals.review(now);
         let cell = self.renew_leases();
@@ -305,11 +315,13 @@ impl Node {
     }
 
     fn measure(&mut self) {
-        let now = self.host.uptime;
+        let rounds = self.replicas.leaders().count().div_ceil(MEASURED_AT_ONCE);
+        let (now, period) =
+            (self.host.uptime, MEASURE_EVERY * rounds.min(MAX_MEASURE_ROUNDS) as u32);
         for hosted in self.replicas.leaders_mut() {
             let Some(status) = hosted.replica.status() else { continue };
             let (written, (at, then)) = (hosted.replica.written(&self.host), hosted.measured);
-            let every = if status.size.is_none() { MEASURE_EVERY / 6 } else { MEASURE_EVERY };
+            let every = if status.size.is_none() { MEASURE_EVERY / 6 } else { period };
             if now - at >= every && (status.size.is_none() || written != then) {
                 hosted.measured = (now, written);
                 let span = status.route.descriptor.span.clone();

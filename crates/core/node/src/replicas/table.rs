@@ -167,6 +167,13 @@ impl ReplicaTable {
         replicas.for_each(Replica::prefetch_parts);
     }
 
+    /// The same, as far as Raft's steady state needs them.
+    pub fn prefetch_groups(&self, ranges: impl Iterator<Item = RangeId> + Clone) {
+        let replicas = ranges.filter_map(|range| self.replica(range));
+        replicas.clone().for_each(Replica::prefetch_group);
+        replicas.for_each(Replica::prefetch_group_parts);
+    }
+
     /// For calls that give a replica nothing further to do.
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Hosted> {
         self.hosted.values_mut().map(|slot| &mut *slot.hosted)
@@ -218,13 +225,14 @@ impl ReplicaTable {
         Some(&mut slot.hosted.replica)
     }
 
-    /// Calls a replica, and touches it if that returns true.
-    pub fn touch_if(&mut self, range: RangeId, call: impl FnOnce(&mut Replica) -> bool) {
-        if let Some(slot) = self.hosted.get_mut(&range)
-            && call(&mut slot.hosted.replica)
-        {
+    /// Calls a replica, and touches it if that returns true. Returns whether it did.
+    pub fn touch_if(&mut self, range: RangeId, call: impl FnOnce(&mut Replica) -> bool) -> bool {
+        let Some(slot) = self.hosted.get_mut(&range) else { return false };
+        let is_touched = call(&mut slot.hosted.replica);
+        if is_touched {
             slot.touch(range, &mut self.touched);
         }
+        is_touched
     }
 
     pub fn any_touched(&self) -> bool {

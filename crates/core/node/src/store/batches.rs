@@ -57,10 +57,20 @@ pub(crate) struct LogQueue {
 }
 
 impl LogQueue {
-    /// Notes that a range waits for the batch being filled.
-    pub fn wait(&mut self, range: RangeId, leads: bool) {
-        self.waiting.push(range);
-        self.is_urgent |= !leads;
+    /// Notes that a range waits for a batch that is not done.
+    pub fn wait(&mut self, range: RangeId, batch: u64, leads: bool) {
+        match self.batches.iter_mut().rev().take_while(|it| it.0 >= batch).last() {
+            Some((_, _, waiting)) => waiting.push(range),
+            None => {
+                self.waiting.push(range);
+                self.is_urgent |= !leads;
+            }
+        }
+    }
+
+    /// Notes that another node waits for the batch being filled.
+    pub fn hurry(&mut self) {
+        self.is_urgent = true;
     }
 
     /// Takes the batch being filled, if it is due.

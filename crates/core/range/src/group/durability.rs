@@ -9,10 +9,7 @@ use raft::eraftpb::{Message, MessageType};
 use tally_storage::{Entry, LogPoint};
 use tally_types::testhooks::{Bug, planted};
 
-use super::{
-    Group, YIELDED,
-    steady::{Acknowledgement, Pending},
-};
+use super::{Group, YIELDED, steady::Pending};
 use crate::{Host, RaftMessage, quorum::VoteTrust};
 
 /// Entries are handed out to be applied about this many bytes at a time.
@@ -23,7 +20,6 @@ pub(super) struct Unsynced {
     batch: u64,
     /// The last entry that was written, if any were.
     last: Option<LogPoint>,
-    acknowledgement: Option<Acknowledgement>,
     messages: Vec<Message>,
 }
 
@@ -53,21 +49,19 @@ impl Group {
 
         let last = self.write_entries(host);
         let must_sync = self.write_hard_state(host) || last.is_some();
-        host.out.log.sync |= must_sync;
-        if must_sync && !planted(Bug::AckBeforeSync) {
-            self.awaited_batch = host.out.log.number;
+        if must_sync {
+            self.await_sync(host);
         }
-        let (acknowledgement, messages) =
-            (self.pending.acknowledgement.take(), mem::take(&mut self.node.raft.msgs));
-        let is_awaited = must_sync || acknowledgement.is_some() || !messages.is_empty();
-        let unsynced = Unsynced { batch: self.awaited_batch, last, acknowledgement, messages };
-        if self.awaited_batch == 0 {
-            self.release(unsynced, host);
-        } else if is_awaited {
-            self.unsynced.push_back(unsynced);
+        let messages = mem::take(&mut self.node.raft.msgs);
+        if must_sync || !messages.is_empty() {
+            self.release_once_synced(last, messages, host);
         }
 
         let log = &self.node.raft.raft_log;
+        if self.handed_out >= log.committed.min(log.persisted) {
+            return Vec::new();
+        }
+        log.store.prefetch_after(self.handed_out);
         let entries = log.next_entries_since(self.handed_out, Some(MAX_APPLY_BYTES));
         let entries = entries.unwrap_or_default();
         self.handed_out = entries.last().map_or(self.handed_out, |entry| entry.index);
@@ -86,7 +80,8 @@ impl Group {
         let log = &mut self.node.raft.raft_log;
         let unstable = &mut log.unstable;
         (unstable.offset, unstable.entries_size) = (unstable.entries.last()?.index + 1, 0);
-        log.store.append(mem::take(&mut unstable.entries), host);
+        log.store.append(&mut unstable.entries, host);
+        self.last_urgent = log.store.stored().last_index;
         Some(log.store.stored().last())
     }
 
@@ -112,12 +107,41 @@ impl Group {
         host.out.log.sync = true;
     }
 
-    /// Whether the replica waits for the log batch being filled.
-    pub fn awaits(&self, batch: u64) -> bool {
-        self.awaited_batch == batch
+    /// Has the log batch being filled synced, and returns the batch that the group's messages must now wait for.
+    pub(super) fn await_sync(&mut self, host: &mut Host) -> u64 {
+        host.out.log.sync = true;
+        if !planted(Bug::AckBeforeSync) {
+            self.awaited_batch = host.out.log.number;
+        }
+        self.awaited_batch
     }
 
-    pub fn synced(&mut self, batch: u64, host: &mut Host) {
+    pub(super) fn release_once_synced(
+        &mut self,
+        last: Option<LogPoint>,
+        messages: Vec<Message>,
+        host: &mut Host,
+    ) {
+        let unsynced = Unsynced { batch: self.awaited_batch, last, messages };
+        match self.awaited_batch {
+            0 => self.release(unsynced, host),
+            _ => self.unsynced.push_back(unsynced),
+        }
+    }
+
+    /// The last log batch that the group waits for, unless it has said so before.
+    pub fn take_awaited_batch(&mut self) -> Option<u64> {
+        let is_new =
+            mem::replace(&mut self.reported_batch, self.awaited_batch) < self.awaited_batch;
+        is_new.then_some(self.awaited_batch)
+    }
+
+    /// Does what has waited for the batches that are synced by now.
+    pub fn follow_syncs(&mut self, host: &mut Host) {
+        if self.awaited_batch == 0 {
+            return;
+        }
+        let batch = host.stores.logged;
         while let Some(done) = self.unsynced.pop_front_if(|next| next.batch <= batch) {
             self.release(done, host);
         }
@@ -137,11 +161,6 @@ impl Group {
                 self.election.vote_requests_sent(host);
             }
             self.send(done.messages, host);
-        }
-        if let Some(Acknowledgement { leader, term, index }) = done.acknowledgement {
-            let vote_trust = self.trust.vote_trust(self.disk);
-            let message = RaftMessage::acknowledgement(self.range, term, index, vote_trust);
-            host.out.messages.push((leader, message));
         }
     }
 

@@ -1,14 +1,15 @@
 //! One range's part of the node's shared Raft log, as raft-rs's `Storage`: the log's bounds and
 //! terms, and a cache of its newest entries.
 
-use std::{cell::Cell, collections::VecDeque, sync::Arc};
+use std::{cell::Cell, collections::VecDeque, mem, sync::Arc};
 
+use bytes::Bytes;
 use raft::{
     GetEntriesContext, RaftState, StorageError,
-    eraftpb::{ConfState, Snapshot},
+    eraftpb::{ConfState, EntryType, Snapshot},
 };
 use tally_storage::{Entry, Error, HardState, Log, LogPoint, LogWrite, StoredLog};
-use tally_types::{RangeId, prefetch, testhooks::reached};
+use tally_types::{RangeId, prefetch, prefetch_for_writing, testhooks::reached};
 
 use super::fetch::{Fetch, Fetches};
 use crate::{Host, RangeState};
@@ -20,7 +21,7 @@ const ENTRIES_PER_SAMPLE: u64 = 16;
 const MAX_SAMPLES: u64 = 128;
 /// So much is prefetched of so many entries. The processor follows a longer read by itself.
 const PREFETCHED_BYTES: usize = 256;
-const PREFETCHED_ENTRIES: usize = 3;
+const PREFETCHED_ENTRIES: usize = 20;
 
 pub(crate) struct RangeLog {
     range: RangeId,
@@ -29,6 +30,7 @@ pub(crate) struct RangeLog {
     /// A suffix of the log, with at least every entry that is not yet applied and was not found
     /// on disk at the start.
     recent: VecDeque<Entry>,
+    cached_bytes: u64,
     disk: Arc<dyn Log>,
     pub(super) fetches: Fetches,
     bytes: u64,
@@ -70,6 +72,7 @@ impl RangeLog {
             stored,
             members,
             recent: VecDeque::new(),
+            cached_bytes: 0,
             disk,
             fetches: Fetches::default(),
             bytes,
@@ -90,7 +93,7 @@ impl RangeLog {
 
     /// The size of the entries that are in memory.
     pub fn cached_bytes(&self) -> u64 {
-        self.recent.iter().map(|entry| entry.data.len() as u64).sum()
+        self.cached_bytes
     }
 
     /// Whether entries that are still to be applied are damaged. The replica can then apply nothing
@@ -119,21 +122,52 @@ impl RangeLog {
         &self.stored
     }
 
-    pub fn append(&mut self, entries: Vec<Entry>, host: &mut Host) {
+    /// Takes `entries` out of their list, in place of any at or after the first.
+    pub fn append(&mut self, entries: &mut Vec<Entry>, host: &mut Host) {
         let Some(first) = entries.first().map(|entry| entry.index) else { return };
         assert!(self.base() < first && first <= self.stored.last_index + 1);
-        self.damaged.get_mut().take_if(|damaged| *damaged >= first);
-        while self.recent.pop_back_if(|entry| entry.index >= first).is_some() {}
-        while self.stored.terms.pop_if(|start| start.index >= first).is_some() {}
-        for entry in &entries {
-            if self.stored.terms.last().is_none_or(|start| start.term != entry.term) {
-                self.stored.terms.push(LogPoint { index: entry.index, term: entry.term });
-            }
-            self.stored.last_index = entry.index;
-            self.bytes += entry.data.len() as u64 + ENTRY_OVERHEAD;
-            self.recent.push_back(entry.clone());
+        if first <= self.stored.last_index {
+            self.damaged.get_mut().take_if(|damaged| *damaged >= first);
+            while self.uncache(|recent| recent.pop_back_if(|entry| entry.index >= first)) {}
+            while self.stored.terms.pop_if(|start| start.index >= first).is_some() {}
+            self.stored.last_index = first - 1;
         }
-        host.out.log.writes.push((self.range, LogWrite::Append(entries)));
+        match &entries[..] {
+            [one] if one.entry_type == EntryType::EntryNormal && one.context.is_empty() => {
+                let Entry { term, data, .. } = entries.pop().expect("there is one");
+                self.push(term, data, self.stored.hard_state.commit, host);
+            }
+            _ => {
+                entries.iter().for_each(|entry| self.note(entry.clone()));
+                host.out.log.writes.push((self.range, LogWrite::Append(mem::take(entries))));
+            }
+        }
+    }
+
+    /// Adds a normal entry at the end, and notes the commit index.
+    #[inline]
+    pub fn push(&mut self, term: u64, data: Bytes, commit: u64, host: &mut Host) {
+        let point @ LogPoint { index, .. } = LogPoint { index: self.stored.last_index + 1, term };
+        self.note(Entry { index, term, data: data.clone(), ..Entry::default() });
+        self.stored.hard_state.commit = commit;
+        host.out.log.writes.push((self.range, LogWrite::Push { point, data, commit }));
+    }
+
+    #[inline]
+    fn note(&mut self, entry: Entry) {
+        if self.stored.terms.last().is_none_or(|start| start.term != entry.term) {
+            self.stored.terms.push(LogPoint { index: entry.index, term: entry.term });
+        }
+        self.stored.last_index = entry.index;
+        self.bytes += entry.data.len() as u64 + ENTRY_OVERHEAD;
+        self.cached_bytes += entry.data.len() as u64;
+        self.recent.push_back(entry);
+    }
+
+    /// Takes the entry that `pop` removes from memory off the count, and returns whether there was one.
+    #[inline]
+    fn uncache(&mut self, pop: impl FnOnce(&mut VecDeque<Entry>) -> Option<Entry>) -> bool {
+        pop(&mut self.recent).map(|entry| self.cached_bytes -= entry.data.len() as u64).is_some()
     }
 
     /// Reads entries that have left memory. Returns `None` if Raft can wait for a background fetch,
@@ -192,25 +226,30 @@ impl RangeLog {
         (from..to).take(4096).map(blank).collect()
     }
 
-    /// Prefetches what the next append and the next application will touch.
-    pub fn prefetch_ends(&self) {
+    /// Prefetches what the next append will touch.
+    pub fn prefetch_end(&self) {
         self.stored.terms.last().into_iter().for_each(prefetch);
-        self.recent.iter().take(PREFETCHED_ENTRIES).for_each(prefetch);
+        if let Some(last) = self.recent.back() {
+            prefetch_for_writing(
+                std::ptr::from_ref(last).addr() + size_of::<Entry>(),
+                size_of::<Entry>(),
+            );
+        }
     }
 
-    /// Prefetches the data of the first entries from `from` through `last`, if they are in memory.
-    pub fn prefetch_entries(&self, from: u64, last: u64) {
-        let first = self.stored.last_index + 1 - self.recent.len() as u64;
-        for index in (from.max(first)..=last).take(PREFETCHED_ENTRIES) {
-            if let Some(Entry { data, .. }) = self.recent.get((index - first) as usize) {
-                prefetch(&data[..data.len().min(PREFETCHED_BYTES)]);
-            }
+    /// Prefetches the first entries after `index` that are in memory, with their data.
+    pub fn prefetch_after(&self, index: u64) {
+        let after = (self.stored.last_index.saturating_sub(index) as usize).min(self.recent.len());
+        for Entry { data, .. } in
+            self.recent.range(self.recent.len() - after..).take(PREFETCHED_ENTRIES)
+        {
+            prefetch(&data[..data.len().min(PREFETCHED_BYTES)]);
         }
     }
 
     /// Drops applied entries up to `index` from memory.
     pub fn evict(&mut self, index: u64) {
-        while self.recent.pop_front_if(|entry| entry.index <= index).is_some() {}
+        while self.uncache(|recent| recent.pop_front_if(|entry| entry.index <= index)) {}
     }
 
     /// Log compaction: drops the entries up to `index` from memory and from disk. The engine must

@@ -2,8 +2,12 @@
 //!
 //! Nearly every message is one of those two. Each function here checks that its case is the plain one, and then
 //! makes the change that raft-rs would make, with no `Message`, and so with no allocation or copy. Anything else
-//! goes to raft-rs, which also decides what commits. What follows from a turn's inputs is done once, when the group
-//! advances: one append for each follower, one acknowledgement, and one look at the commit index.
+//! goes to raft-rs, which also decides what commits.
+//!
+//! With hundreds of ranges, each visit to a replica misses the cache, and costs more than the work. So a follower visits
+//! its replica once for an entry. The [`Acknowledgement`] waits for the sync outside the replica, and redo is applied
+//! later, in bulk. A leader does what follows from a turn's inputs once, when the group advances: one append for each
+//! follower, and one look at the commit index.
 
 #[cfg(test)]
 mod tests;
@@ -12,13 +16,16 @@ use std::mem;
 
 use raft::{ProgressState, StateRole};
 use tally_storage::{Entry, LogPoint};
-use tally_types::NodeId;
+use tally_types::{NodeId, RangeId};
 
 use super::Group;
-use crate::{Host, RaftMessage, message::node_id};
+use crate::{Command, Host, RaftMessage, message::node_id, quorum::VoteTrust};
 
 /// An entry takes no more than this in an append, beyond its data.
 const ENTRY_HEADER_BYTES: usize = 32;
+/// A follower applies its redo at each heartbeat, or once it has this much.
+const MAX_WAITING_ENTRIES: u64 = 16;
+const MAX_WAITING_BYTES: u64 = 16 << 10;
 
 /// What is left for the group's next advance.
 #[derive(Default, PartialEq, Eq)]
@@ -27,25 +34,52 @@ pub(super) struct Pending {
     has_proposed: bool,
     /// A follower has acknowledged an entry that had not committed.
     may_commit: bool,
-    pub acknowledgement: Option<Acknowledgement>,
 }
 
 /// A follower's word that its log matches that of the leader of `term`, up to `index`.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Acknowledgement {
-    pub leader: NodeId,
-    pub term: u64,
-    pub index: u64,
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Acknowledgement {
+    /// The log batch that must be synced first.
+    pub batch: u64,
+    pub range: RangeId,
+    leader: NodeId,
+    term: u64,
+    index: u64,
+    vote_trust: VoteTrust,
+}
+
+impl Acknowledgement {
+    pub fn message(self) -> (NodeId, RaftMessage) {
+        let Self { range, leader, term, index, vote_trust, .. } = self;
+        (leader, RaftMessage::acknowledgement(range, term, index, vote_trust))
+    }
 }
 
 impl Group {
     /// Takes `message` and returns true if it is a plain append or acknowledgement. Those change no role.
-    pub fn receive_steady(&mut self, from: NodeId, message: &mut RaftMessage) -> bool {
+    pub fn receive_steady(
+        &mut self,
+        from: NodeId,
+        message: &mut RaftMessage,
+        host: &mut Host,
+    ) -> bool {
         if message.is_append() {
-            self.take_append(from, message)
+            self.take_append(from, message, host)
         } else {
             message.is_acknowledgement() && self.take_acknowledgement(from, message)
         }
+    }
+
+    /// Whether the group can do without an advance, after it [has taken](Self::receive_steady) a message. A follower
+    /// may have a little redo left to apply, which changes nothing that it acts on.
+    pub fn can_wait(&self) -> bool {
+        let log = &self.node.raft.raft_log;
+        if self.is_leader() {
+            return self.pending == Pending::default();
+        }
+        self.last_urgent <= self.handed_out
+            && log.store.stored().last_index < self.handed_out + MAX_WAITING_ENTRIES
+            && log.store.cached_bytes() < MAX_WAITING_BYTES
     }
 
     /// Whether the replica already follows `leader` in `term`.
@@ -54,22 +88,40 @@ impl Group {
         (raft.state, raft.term, raft.leader_id) == (StateRole::Follower, term, leader.0.into())
     }
 
-    fn take_append(&mut self, leader: NodeId, append: &mut RaftMessage) -> bool {
-        let (term, log) = (append.term, &self.node.raft.raft_log);
-        let last = log.unstable.entries.last().map_or_else(|| log.store.stored().last(), point_of);
+    fn take_append(&mut self, leader: NodeId, append: &mut RaftMessage, host: &mut Host) -> bool {
+        let (term, raft) = (append.term, &self.node.raft);
         let is_plain = self.follows(leader, term)
-            && append.previous() == last
+            && raft.raft_log.unstable.entries.is_empty()
+            && append.previous() == raft.store().stored().last()
+            && self.written[..2] == self.hard_state()[..2]
             && self.trust.is_vouched()
-            && self.early_appends.is_empty();
+            && self.early_appends.is_empty()
+            && append.has_only_normal_entries();
         if !is_plain {
             return false;
         }
-        let log = &mut self.node.raft.raft_log;
-        add_unstable(&mut log.unstable, append.take_entries());
-        let index = log.last_index();
-        log.commit_to(append.commit.min(index));
-        log.store.prefetch_entries(self.handed_out + 1, log.committed);
-        self.pending.acknowledgement = Some(Acknowledgement { leader, term, index });
+        let (log, commit, mut last) =
+            (&mut self.node.raft.raft_log, append.commit, append.previous());
+        for Entry { index, term, data, .. } in append.take_entries() {
+            if !Command::is_redo(&data) {
+                self.last_urgent = index;
+            }
+            (last, log.unstable.offset) = (LogPoint { index, term }, index + 1);
+            log.committed = log.committed.max(commit.min(index));
+            log.store.push(term, data, log.committed, host);
+        }
+        self.written[2] = log.committed;
+        let (range, vote_trust) = (self.range, self.trust.vote_trust(self.disk));
+        let batch = self.await_sync(host);
+        self.release_once_synced(Some(last), Vec::new(), host);
+        host.acknowledge(Acknowledgement {
+            batch,
+            range,
+            leader,
+            term,
+            index: last.index,
+            vote_trust,
+        });
         true
     }
 
@@ -101,7 +153,9 @@ impl Group {
         assert!(may_propose, "only a leader proposes, and not while it hands its lease over");
         let (index, term) = (raft.raft_log.last_index() + 1, raft.term);
         let entry = Entry { index, term, data: data.into(), ..Entry::default() };
-        add_unstable(&mut raft.raft_log.unstable, [entry].into_iter());
+        let unstable = &mut raft.raft_log.unstable;
+        unstable.entries_size += raft::util::entry_approximate_size(&entry);
+        unstable.entries.push(entry);
         self.pending.has_proposed = true;
     }
 
@@ -152,22 +206,5 @@ impl Group {
                 tried = next;
             }
         }
-    }
-}
-
-fn point_of(entry: &Entry) -> LogPoint {
-    LogPoint { index: entry.index, term: entry.term }
-}
-
-/// Adds entries at the end of the log, among those that are yet to be written.
-fn add_unstable(unstable: &mut raft::Unstable, entries: impl ExactSizeIterator<Item = Entry>) {
-    if unstable.entries.is_empty() {
-        // Most often no others follow before these are written.
-        unstable.entries.reserve_exact(entries.len());
-    }
-    for entry in entries {
-        assert_eq!(entry.index, unstable.offset + unstable.entries.len() as u64);
-        unstable.entries_size += raft::util::entry_approximate_size(&entry);
-        unstable.entries.push(entry);
     }
 }

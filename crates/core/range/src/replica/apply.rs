@@ -23,6 +23,8 @@ impl Replica {
         if entries.is_empty() {
             return ControlFlow::Continue(());
         }
+        self.state.eras.prefetch();
+        self.state.locks.prefetch();
         let generation = self.descriptor().generation;
         for mut entry in entries {
             let (first, fragments) = (self.state.applied.index + 1, self.fragments.count());

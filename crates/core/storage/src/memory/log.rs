@@ -62,13 +62,13 @@ impl RangeLog {
     }
 
     fn apply(&mut self, write: &LogWrite) {
+        for entry in write.entries().iter() {
+            self.entries.truncate(self.offset(entry.index));
+            self.entries.push_back(entry.clone());
+        }
         match write {
-            LogWrite::Append(entries) => {
-                for entry in entries {
-                    self.entries.truncate(self.offset(entry.index));
-                    self.entries.push_back(entry.clone());
-                }
-            }
+            LogWrite::Append(_) => {}
+            LogWrite::Push { commit, .. } => self.hard_state.commit = *commit,
             LogWrite::HardState(hard_state) => self.hard_state = hard_state.clone(),
             LogWrite::Truncate(base) => {
                 self.entries.drain(..self.offset(base.index + 1));

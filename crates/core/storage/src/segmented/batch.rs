@@ -13,14 +13,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use raft::eraftpb::EntryType;
-use smallvec::SmallVec;
-use tally_types::{RangeId, wire};
+use tally_types::{RangeId, prefetch, wire};
 
 use super::{
     outline::Outline,
     sector::{self, PAYLOAD, Sectors},
 };
-use crate::{Entry, Error, Result};
+use crate::{Entry, Error, LogPoint, LogWrite, Result};
 
 pub const PRELUDE_BYTES: usize = 24;
 
@@ -81,37 +80,70 @@ pub struct Change {
 }
 
 /// Appends the rest of a change, after its range and its outline.
-pub fn list_entries(outline: &Outline, entries: &[(RangeId, &Entry)], out: &mut Vec<u8>) {
+pub fn list_entries(outline: &Outline, entries: &[Outgoing], out: &mut Vec<u8>) {
     wire::append_varint(entries.len() as u64, out);
-    for (_, entry) in entries {
+    for entry in entries {
         wire::append_varint(outline.last_index - entry.index, out);
-        wire::append_varint(entry_bytes(entry) as u64, out);
+        wire::append_varint(entry.bytes() as u64, out);
     }
 }
 
 const ENTRY_TYPES: [EntryType; 3] =
     [EntryType::EntryNormal, EntryType::EntryConfChange, EntryType::EntryConfChangeV2];
 
-fn entry_header(entry: &Entry) -> SmallVec<[u8; 24]> {
-    let mut header = SmallVec::new();
-    for mut number in [entry.term, entry.entry_type as u64, entry.context.len() as u64] {
-        while number >= 0x80 {
-            header.push(number as u8 | 0x80);
-            number >>= 7;
-        }
-        header.push(number as u8);
+/// An entry on its way into a batch.
+#[derive(Clone, Copy)]
+pub struct Outgoing<'a> {
+    pub range: RangeId,
+    pub index: u64,
+    term: u64,
+    entry_type: EntryType,
+    context: &'a [u8],
+    data: &'a [u8],
+}
+
+impl<'a> Outgoing<'a> {
+    pub fn new(range: RangeId, entry: &'a Entry) -> Self {
+        let Entry { index, term, entry_type, ref context, ref data, .. } = *entry;
+        Self { range, index, term, entry_type, context, data }
     }
-    header
-}
 
-pub fn entry_bytes(entry: &Entry) -> usize {
-    entry_header(entry).len() + entry.context.len() + entry.data.len()
-}
+    /// Adds the entries of `write` to `list`.
+    #[inline]
+    pub fn list(range: RangeId, write: &'a LogWrite, list: &mut Vec<Self>) {
+        match *write {
+            LogWrite::Append(ref entries) => {
+                list.extend(entries.iter().map(|it| Self::new(range, it)))
+            }
+            LogWrite::Push { point: LogPoint { index, term }, ref data, .. } => {
+                let entry_type = EntryType::EntryNormal;
+                list.push(Self { range, index, term, entry_type, context: &[], data });
+            }
+            _ => {}
+        }
+    }
 
-/// Copies an entry into the sectors of a batch, at `offset`. Returns the offset after it.
-pub fn put_entry(batch: &mut [u8], offset: usize, entry: &Entry) -> usize {
-    let parts = [&entry_header(entry)[..], &entry.context, &entry.data];
-    parts.into_iter().fold(offset, |offset, part| sector::put(batch, offset, part))
+    fn header(&self) -> [u64; 3] {
+        [self.term, self.entry_type as u64, self.context.len() as u64]
+    }
+
+    pub fn bytes(&self) -> usize {
+        let header = self.header().map(|number| (number | 1).ilog2() as usize / 7 + 1);
+        header.iter().sum::<usize>() + self.context.len() + self.data.len()
+    }
+
+    /// Another core wrote its data. The processor follows a longer read by itself.
+    pub fn prefetch(&self) {
+        prefetch(&self.data[..self.data.len().min(512)]);
+    }
+
+    /// Copies it into the sectors of a batch, at `offset`. Returns the offset after it.
+    pub fn put(&self, batch: &mut [u8], offset: usize, scratch: &mut Vec<u8>) -> usize {
+        scratch.clear();
+        self.header().into_iter().for_each(|number| wire::append_varint(number, scratch));
+        let parts = [&scratch[..], self.context, self.data];
+        parts.into_iter().fold(offset, |offset, part| sector::put(batch, offset, part))
+    }
 }
 
 pub fn decode_entry(index: u64, bytes: Vec<u8>) -> Result<Entry> {

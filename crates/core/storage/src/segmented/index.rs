@@ -7,10 +7,14 @@ use std::{
     ops::Range,
 };
 
-use tally_types::{Map, RangeId, wire};
+use tally_types::{Map, RangeId, prefetch, wire};
 
-use super::{batch, manifest::Segment, outline::Outline};
-use crate::{Entry, LogWrite};
+use super::{
+    batch::{self, Outgoing},
+    manifest::Segment,
+    outline::Outline,
+};
+use crate::LogWrite;
 
 /// Where an entry is. The default is that of one which is lost, or yet to be written.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -112,6 +116,16 @@ impl Index {
         self.ranges.values().flat_map(|log| &log.places).filter(|place| place.is_lost()).count()
     }
 
+    /// Prefetches what changes to these ranges will touch.
+    pub fn prefetch(&self, ranges: impl Iterator<Item = RangeId> + Clone) {
+        let logs = ranges.filter_map(|range| self.ranges.get(&range));
+        logs.clone().for_each(prefetch);
+        for log in logs {
+            log.outline.prefetch();
+            log.places.back().into_iter().for_each(prefetch);
+        }
+    }
+
     pub fn apply(&mut self, range: RangeId, write: &LogWrite) {
         self.change(range, |outline| outline.apply(write));
     }
@@ -139,7 +153,9 @@ impl Index {
         if places.len() > count {
             places.drain(count..).for_each(&mut forget);
         }
-        places.resize(count, Place::default());
+        while places.len() < count {
+            places.push_back(Place::default());
+        }
     }
 
     /// Says where an entry is from now on.
@@ -176,14 +192,14 @@ impl Index {
 
     /// Encodes the changes of the next batch, and brings the digest up to date. It puts `entries` in the
     /// batch's order, without those that later changes have dropped.
-    pub fn take_changes(&mut self, entries: &mut Vec<(RangeId, &Entry)>, out: &mut Vec<u8>) {
-        entries.sort_by_key(|(range, _)| *range);
+    pub fn take_changes(&mut self, entries: &mut Vec<Outgoing>, out: &mut Vec<u8>) {
+        entries.sort_by_cached_key(|entry| entry.range);
         self.changed.sort_unstable();
         let (mut next, mut kept) = (0, 0);
         for range in self.changed.drain(..) {
             let (log, first) = (self.ranges.get_mut(&range).expect("it has an outline"), kept);
-            while let Some(&(_, entry)) = entries.get(next).filter(|(id, _)| *id == range) {
-                entries[kept] = (range, entry);
+            while let Some(&entry) = entries.get(next).filter(|it| it.range == range) {
+                entries[kept] = entry;
                 (next, kept) = (next + 1, kept + usize::from(log.outline.has(entry.index)));
             }
             wire::append_varint(range.0, out);

@@ -26,6 +26,10 @@ impl Outline {
                     self.append(LogPoint { index: entry.index, term: entry.term });
                 }
             }
+            LogWrite::Push { point, commit, .. } => {
+                self.append(*point);
+                self.commit = *commit;
+            }
             LogWrite::HardState(state) => {
                 (self.term, self.vote, self.commit) = (state.term, state.vote, state.commit);
             }
@@ -51,6 +55,10 @@ impl Outline {
             self.terms.push(entry);
         }
         self.last_index = entry.index;
+    }
+
+    pub(super) fn prefetch(&self) {
+        self.terms.last().into_iter().for_each(tally_types::prefetch);
     }
 
     /// Whether the log has an entry with this index.

@@ -6,7 +6,8 @@ use parking_lot::Mutex;
 use tally_types::RangeId;
 
 use super::{
-    SegmentedLog, batch,
+    SegmentedLog,
+    batch::{self, Outgoing},
     folder::Folder,
     outline::Outline,
     read::{ENTRIES_PER_STEP, Reader},
@@ -56,7 +57,7 @@ impl<'a, F: Folder> Import<'a, F> {
                 *last = Some(entry);
             }
         } else if self.log.index.lock().outline(range).is_some_and(fits) {
-            self.bytes += batch::entry_bytes(&entry) + size_of::<Entry>();
+            self.bytes += Outgoing::new(range, &entry).bytes() + size_of::<Entry>();
             self.entries.push((range, entry));
         }
         if self.bytes >= self.log.options.max_file_bytes / 4 { self.write() } else { Ok(()) }
@@ -64,8 +65,9 @@ impl<'a, F: Folder> Import<'a, F> {
 
     fn write(&mut self) -> Result<()> {
         let (mut writer, taken) = (self.log.writer.lock(), mem::take(&mut self.entries));
-        let mut entries = Vec::from_iter(taken.iter().map(|(range, entry)| (*range, entry)));
-        entries.iter().for_each(|(range, _)| self.log.index.lock().change(*range, |_| {}));
+        let mut entries =
+            Vec::from_iter(taken.iter().map(|(range, entry)| Outgoing::new(*range, entry)));
+        entries.iter().for_each(|entry| self.log.index.lock().change(entry.range, |_| {}));
         self.bytes = 0;
         self.log.write_batch(&mut writer, &mut entries)
     }

@@ -6,6 +6,7 @@ use tally_types::RangeId;
 
 use super::{
     SegmentedLog,
+    batch::Outgoing,
     folder::{self, FileKind, Folder},
     index::{Location, Place, Usage},
     read::{ENTRIES_PER_STEP, Reader},
@@ -153,7 +154,7 @@ impl<F: Folder> SegmentedLog<F> {
             if index.locate(*range, location.index) == Some(*location) {
                 index.change(*range, |_| {});
                 match entry {
-                    Some(entry) => entries.push((*range, entry)),
+                    Some(entry) => entries.push(Outgoing::new(*range, entry)),
                     None => index.place(*range, location.index, Place::default()),
                 }
             }

@@ -2,20 +2,20 @@
 
 use std::{mem, sync::atomic::Ordering::Relaxed};
 
-use tally_types::RangeId;
-
 use super::{
     SegmentedLog,
-    batch::{self, PRELUDE_BYTES, Prelude},
+    batch::{Outgoing, PRELUDE_BYTES, Prelude},
     folder::{self, Access, File, FileKind, Folder, PAGE, Pages},
     index::Place,
     manifest::{Manifest, Segment, SegmentFile},
     sector::{self, PAYLOAD, SECTOR},
 };
-use crate::{Entry, Error, Result};
+use crate::{Error, Result};
 
 /// A new file is filled in writes of this size, so that the log's own never wait for much of it.
 const FILL_BYTES: usize = 256 << 10;
+/// An entry is fetched this many places before it is copied.
+const PREFETCH_DISTANCE: usize = 6;
 
 pub struct Writer<File> {
     pub manifest: Manifest,
@@ -68,7 +68,7 @@ impl<F: Folder> SegmentedLog<F> {
     pub(super) fn write_batch(
         &self,
         writer: &mut Writer<F::File>,
-        entries: &mut Vec<(RangeId, &Entry)>,
+        entries: &mut Vec<Outgoing>,
     ) -> Result<()> {
         writer.check()?;
         let written = self.try_write_batch(writer, entries);
@@ -79,7 +79,7 @@ impl<F: Folder> SegmentedLog<F> {
     fn try_write_batch(
         &self,
         writer: &mut Writer<F::File>,
-        entries: &mut Vec<(RangeId, &Entry)>,
+        entries: &mut Vec<Outgoing>,
     ) -> Result<()> {
         let mut prelude = self.encode_changes(writer, entries);
         if writer.head.as_ref().is_none_or(|head| head.end + prelude.sectors > head.file.sectors) {
@@ -92,17 +92,22 @@ impl<F: Folder> SegmentedLog<F> {
         pages.reuse(prelude.sectors * SECTOR);
         prelude.put(pages);
         let start = sector::put(pages, PRELUDE_BYTES, changes);
-        let end = entries.iter().fold(start, |offset, it| batch::put_entry(pages, offset, it.1));
+        let mut end = start;
+        entries.iter().take(PREFETCH_DISTANCE).for_each(Outgoing::prefetch);
+        for (place, entry) in entries.iter().enumerate() {
+            entries.get(place + PREFETCH_DISTANCE).into_iter().for_each(Outgoing::prefetch);
+            end = entry.put(pages, end, changes);
+        }
         sector::put(pages, end, &[0; PAGE][..prelude.sectors * PAYLOAD - end]);
         sector::seal_batch(pages, head.end, prelude.sequence);
         self.folder.write(&head.copies, pages, (head.end * SECTOR) as u64)?;
 
         let (mut index, mut offset) = (self.index.lock(), head.end * PAYLOAD + start);
         head.end += prelude.sectors;
-        for (range, entry) in entries {
-            let offsets = offset..offset + batch::entry_bytes(entry);
+        for entry in entries {
+            let offsets = offset..offset + entry.bytes();
             offset = offsets.end;
-            index.place(*range, entry.index, Place::new(head.file.number, offsets));
+            index.place(entry.range, entry.index, Place::new(head.file.number, offsets));
         }
         if mem::take(&mut index.may_reclaim) {
             self.wants_upkeep.store(true, Relaxed);
@@ -110,16 +115,12 @@ impl<F: Folder> SegmentedLog<F> {
         Ok(())
     }
 
-    fn encode_changes(
-        &self,
-        writer: &mut Writer<F::File>,
-        entries: &mut Vec<(RangeId, &Entry)>,
-    ) -> Prelude {
+    fn encode_changes(&self, writer: &mut Writer<F::File>, entries: &mut Vec<Outgoing>) -> Prelude {
         let mut index = self.index.lock();
         writer.changes.clear();
         index.take_changes(entries, &mut writer.changes);
         let (change_bytes, block) = (writer.changes.len(), self.options.block_bytes / SECTOR);
-        let entry_bytes: usize = entries.iter().map(|(_, entry)| batch::entry_bytes(entry)).sum();
+        let entry_bytes: usize = entries.iter().map(Outgoing::bytes).sum();
         let sectors = (PRELUDE_BYTES + change_bytes + entry_bytes).div_ceil(PAYLOAD);
         let (sectors, sequence) = (sectors.next_multiple_of(block), writer.manifest.sequence);
         Prelude { sectors, change_bytes, sequence, digest: index.digest }

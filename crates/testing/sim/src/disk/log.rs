@@ -50,9 +50,8 @@ impl SimLog {
     /// [`Self::end_write`].
     pub fn begin_write(&self, writes: &[(RangeId, LogWrite)], sync: bool) -> Result<()> {
         for (range, write) in writes {
-            if let LogWrite::Append(entries) = write {
-                let is_replaced = |index| entries.iter().any(|entry| entry.index <= index);
-                self.unreadable().retain(|(other, index)| other != range || !is_replaced(*index));
+            if let Some(first) = write.entries().first() {
+                self.unreadable().retain(|(other, index)| other != range || *index < first.index);
             }
         }
         self.log.write(writes, sync)?;

@@ -49,7 +49,10 @@ impl Member {
     fn sync(&mut self) {
         let batch = self.host.out.log.cut();
         Log::write(&*self.host.stores.log, &batch.writes, true).unwrap();
-        self.group.synced(batch.number, &mut self.host);
+        self.host.logged(batch.number);
+        self.group.follow_syncs(&mut self.host);
+        let [(_, written)] = &self.host.stores.log.recover().unwrap()[..] else { unreachable!() };
+        assert_eq!(written, self.group.log().stored());
     }
 
     /// All that the two paths must agree on.
@@ -106,7 +109,7 @@ impl Cluster {
             _ => {}
         }
         let Member { group, host, .. } = &mut self.members[usize::from(to.0) - 1];
-        if self.is_steady && group.receive_steady(from, &mut message) {
+        if self.is_steady && group.receive_steady(from, &mut message, host) {
             self.steady_messages += 1;
         } else {
             group.step(message.unpack(from, to), host);
@@ -117,10 +120,18 @@ impl Cluster {
         for Member { group, host, applied } in &mut self.members {
             while group.has_work() {
                 for entry in group.advance(host) {
-                    applied.push((super::point_of(&entry), entry.data.to_vec()));
+                    let point = LogPoint { index: entry.index, term: entry.term };
+                    applied.push((point, entry.data.to_vec()));
                 }
             }
-            host.out.messages.sort_by_key(|(to, _)| *to);
+            // Acknowledgements wait apart from other messages, so only their order may differ.
+            host.out.messages.sort_by_key(|(to, it)| {
+                (
+                    *to,
+                    it.is_acknowledgement()
+                        .then(|| (it.term, it.previous().index, it.is_rejection())),
+                )
+            });
             let from = node_id(group.node.raft.id);
             self.in_flight.extend(host.out.messages.drain(..).map(|(to, it)| (from, to, it)));
         }
