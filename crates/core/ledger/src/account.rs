@@ -3,7 +3,7 @@
 use std::{fmt, str::FromStr};
 
 use tally_types::{
-    Action, DataRequest, Expect, Op, Refusal, Request, Response, Row, Timestamp, Value, When,
+    Action, DataRequest, Expect, Head, Op, Refusal, Request, Response, Row, Timestamp, Value, When,
 };
 
 use crate::{AccountId, Difference, Error, Invalid, keys};
@@ -17,7 +17,12 @@ impl Currency {
     /// The default.
     pub const USD: Self = Self(*b"USD\0\0\0\0\0");
 
+    #[inline]
     pub(crate) fn from_bytes(code: &[u8]) -> Option<Self> {
+        // The usual length is known when compiled, which makes the copy cheaper.
+        if let [a @ b'A'..=b'Z', b @ b'A'..=b'Z', c @ b'A'..=b'Z'] = *code {
+            return Some(Self([a, b, c, 0, 0, 0, 0, 0]));
+        }
         let mut padded = [0; 8];
         padded.get_mut(..code.len())?.copy_from_slice(code);
         let is_code = code.len() >= 3
@@ -88,6 +93,7 @@ impl State {
 
 /// The value of an account's row. A leg expects the whole value, which tests the currency and the
 /// state at once.
+#[inline]
 pub(crate) fn row_value(currency: Currency, state: State) -> Value {
     match currency.0 {
         // The usual length is known when compiled, which makes the copy cheaper.
@@ -97,6 +103,7 @@ pub(crate) fn row_value(currency: Currency, state: State) -> Value {
 }
 
 /// Reads the value of an account's row.
+#[inline]
 pub fn parse_row_value(value: &[u8]) -> Result<(Currency, State), Error> {
     let (state, currency) = match value.split_last() {
         Some((0, currency)) => (State::Open, currency),
@@ -212,19 +219,32 @@ pub struct Account {
 
 impl Account {
     /// The request that reads an account.
+    #[inline]
     pub fn request(id: AccountId, when: When) -> Request {
         DataRequest::Read { key: keys::account(id), when }.into()
     }
 
     /// Reads the answer to [`Self::request`]: `None` if the account did not exist.
+    #[inline]
     pub fn from_response(id: AccountId, response: Response) -> Result<AsOf<Option<Self>>, Error> {
         let Response::Row { at, head } = response else { return Err(Error::Unintelligible) };
-        let value = head.row.map(|row| Self::from_row(id, &row, at)).transpose()?;
-        Ok(AsOf { timestamp: at, value })
+        Self::from_head(id, at, &head)
+    }
+
+    /// The same, for the fields of that answer.
+    #[inline]
+    pub fn from_head(
+        id: AccountId,
+        at: Timestamp,
+        head: &Head,
+    ) -> Result<AsOf<Option<Self>>, Error> {
+        let Some(row) = &head.row else { return Ok(AsOf { timestamp: at, value: None }) };
+        Ok(AsOf { timestamp: at, value: Some(Self::from_row(id, row, at)?) })
     }
 
     /// Reads an account's row as of `at`, which decides which of its holds have expired. It fails for a row that
     /// [needs an index](tally_types::Head::needs_index), which the client's reads provide.
+    #[inline]
     pub fn from_row(id: AccountId, row: &Row, at: Timestamp) -> Result<Self, Error> {
         let (currency, state) = parse_row_value(&row.value)?;
         Ok(Self {

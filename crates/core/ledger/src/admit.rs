@@ -52,6 +52,7 @@ pub fn admit(request: &Request) -> Result<(), Invalid> {
 
 fn admit_data(request: &DataRequest) -> Result<(), Invalid> {
     match request {
+        DataRequest::Read { key, .. } if keys::parse_account(key).is_some() => Ok(()),
         DataRequest::Commit(transaction) if transaction.scanned.is_some() => {
             Err(Invalid::new("scanned", "is not for the ledger"))
         }

@@ -123,6 +123,7 @@ pub fn span() -> Span {
     Span::of_prefix(PREFIX)
 }
 
+#[inline]
 fn stem(account: AccountId, kind: u8) -> [u8; 10] {
     let mut stem = [PREFIX, 0, 0, 0, 0, 0, 0, 0, 0, kind];
     stem[1..9].copy_from_slice(&account.0.to_be_bytes());
@@ -130,6 +131,7 @@ fn stem(account: AccountId, kind: u8) -> [u8; 10] {
 }
 
 /// The key of an account's row.
+#[inline]
 pub fn account(account: AccountId) -> Key {
     Key::new(&stem(account, ROW))
 }
@@ -247,6 +249,7 @@ fn continuations(key: Key, limit: u8) -> Span {
 }
 
 /// No reference is empty, so this is the key of none.
+#[inline]
 pub fn backfill() -> Key {
     Key::new(&[REFERENCE_PREFIX])
 }
@@ -340,12 +343,14 @@ pub fn account_at(position: &Position) -> AccountId {
 }
 
 /// The account that a key of the ledger belongs to, and the rest of the key.
+#[inline]
 pub(crate) fn owner(key: &[u8]) -> Option<(AccountId, &[u8])> {
     let (id, rest) = key.strip_prefix(&[PREFIX])?.split_first_chunk()?;
     Some((AccountId(u64::from_be_bytes(*id)), rest))
 }
 
 /// The account, if `key` is that of a row.
+#[inline]
 pub fn parse_account(key: &[u8]) -> Option<AccountId> {
     owner(key).and_then(|(account, rest)| (rest == [ROW]).then_some(account))
 }

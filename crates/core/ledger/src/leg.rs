@@ -29,11 +29,13 @@ impl Leg {
         (self.amount >= 0, self.account, self.amount)
     }
 
+    #[inline]
     pub(crate) fn op(&self) -> Op {
         self.doing(Action::Add(self.amount))
     }
 
     /// An operation that needs the account open, and in this currency.
+    #[inline]
     pub(crate) fn doing(&self, action: Action) -> Op {
         Op {
             key: keys::account(self.account),
@@ -57,6 +59,13 @@ pub(crate) fn check(legs: &[Leg]) -> Result<bool, Invalid> {
         return Err(Invalid::new("legs", format!("there must be 2 to {MAX_LEGS}")));
     }
 
+    if let [one, other] = legs
+        && one.account != other.account
+        && one.currency == other.currency
+        && one.amount.checked_add(other.amount) == Some(0)
+    {
+        return Ok(false);
+    }
     let mut sorted = Legs::from_slice(legs);
     sorted.sort_unstable_by_key(|leg| leg.account);
     let has_repeats = sorted.windows(2).any(|pair| pair[0].account == pair[1].account);

@@ -70,14 +70,21 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
+    #[inline]
     fn peer(&mut self, node: NodeId) -> &mut Peer {
         let index = usize::from(node.0);
         if index >= self.all.len() {
-            self.all.resize_with(index + 1, Peer::default);
+            self.grow(index);
         }
         &mut self.all[index]
     }
 
+    #[cold]
+    fn grow(&mut self, index: usize) {
+        self.all.resize_with(index + 1, Peer::default);
+    }
+
+    #[inline]
     fn watch(&mut self, node: NodeId) -> &mut Peer {
         if !std::mem::replace(&mut self.peer(node).is_watched, true) {
             self.watched.push(node);
@@ -100,6 +107,7 @@ impl Peers {
     }
 
     /// Returns the call's number.
+    #[inline]
     pub fn sent(&mut self, now: Uptime, node: NodeId, is_probe: bool) -> u64 {
         let peer = self.watch(node);
         if (peer.owed == 0 || !is_probe && peer.owed == peer.probes) && peer.pinged.is_none() {
@@ -114,6 +122,7 @@ impl Peers {
         peer.sent
     }
 
+    #[inline]
     pub fn answered(&mut self, now: Uptime, node: NodeId, number: u64) {
         let peer = self.peer(node);
         peer.answered = peer.answered.max(number);
@@ -121,6 +130,7 @@ impl Peers {
     }
 
     /// A call is no longer waiting for this node, whether or not it was answered.
+    #[inline]
     pub fn settled(&mut self, node: NodeId, is_probe: bool) {
         let peer = self.peer(node);
         peer.owed -= 1;
@@ -128,6 +138,7 @@ impl Peers {
     }
 
     /// Notes an answer over the node's own link. Returns whether the node was suspected.
+    #[inline]
     pub fn heard(&mut self, now: Uptime, node: NodeId) -> bool {
         let peer = self.peer(node);
         (peer.detour, peer.indirect_ping) = (None, None);
@@ -135,6 +146,7 @@ impl Peers {
     }
 
     /// Notes an answer that came through another node. Returns whether the node was suspected.
+    #[inline]
     pub fn heard_by_detour(&mut self, now: Uptime, node: NodeId) -> bool {
         let peer = self.peer(node);
         (peer.quiet_since, peer.pinged, peer.missed) = (now, None, false);
@@ -158,6 +170,7 @@ impl Peers {
     }
 
     /// Whether the node's own link seems to work.
+    #[inline]
     pub fn is_direct(&mut self, node: NodeId) -> bool {
         let peer = self.peer(node);
         !peer.suspected && peer.detour.is_none()

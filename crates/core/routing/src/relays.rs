@@ -45,6 +45,7 @@ impl Relays {
     }
 
     /// Whether the cluster is large enough for relays.
+    #[inline]
     pub fn are_used(&self) -> bool {
         !self.ranks.is_empty()
     }
@@ -82,6 +83,7 @@ impl Relays {
     }
 
     /// The most preferred of `voters` that is `fit`.
+    #[inline]
     pub fn nearest(
         &self,
         voters: &[NodeId],

@@ -164,7 +164,8 @@ impl<T> Router<T> {
     pub fn notify(&mut self, now: Uptime, request: Request, deadline: Uptime) {
         // A decision is sent once, so it need not be kept if it can go at once.
         if request.is_decision()
-            && let Some((node, forward)) = self.clear_way(now, &request)
+            && let (key, at) = request.target()
+            && let Some((node, forward, _)) = self.clear_way(now, key, at)
         {
             let id = CallId::new(self.next_serial(), 1);
             return self.calls.push((node, Call { forward, ..Call::new(id, request) }));
@@ -190,7 +191,16 @@ impl<T> Router<T> {
 
     /// Prefetches what these replies will need, and does nothing else.
     pub fn prefetch(&self, replies: &[Reply]) {
-        replies.iter().for_each(|reply| self.pending.prefetch(&reply.id.serial()));
+        let mut has_decoded = false;
+        for serial in replies.iter().map(|reply| reply.id.serial()) {
+            if !self.first_copies.prefetch(serial) {
+                self.pending.prefetch(&serial);
+                has_decoded = true;
+            }
+        }
+        if !has_decoded {
+            return;
+        }
         // A read points to nothing more, so there is no need to wait for it here.
         let others = replies.iter().filter(|it| !matches!(it.result, Ok(Response::Row { .. })));
         prefetch_requests(
@@ -204,9 +214,7 @@ impl<T> Router<T> {
             self.heard(now, from);
         }
         let serial = reply.id.serial();
-        if !self.first_copies.is_empty() {
-            self.decode_first_copy(serial);
-        }
+        self.decode_first_copy(serial);
         match reply.result {
             // An answer is good whichever copy earned it, and however late.
             Ok(mut response) => {

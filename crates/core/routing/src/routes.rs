@@ -93,6 +93,7 @@ impl Routes {
     }
 
     /// How many routes start at or before a position.
+    #[inline]
     fn rank(&self, key: &[u8], at: Timestamp) -> usize {
         count_through(&self.routes, &self.prefixes, |route| &route.descriptor.span.start, key, at)
     }
@@ -103,6 +104,7 @@ impl Routes {
     }
 
     /// The route that holds `key` at the timestamp `at`.
+    #[inline]
     pub fn find(&self, key: &[u8], at: Timestamp) -> Option<&Route> {
         let index = self.rank(key, at).checked_sub(1)?;
         let route = &self.routes[index];

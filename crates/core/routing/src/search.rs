@@ -39,6 +39,7 @@ pub(crate) struct RouteVersion {
 }
 
 impl RouteVersion {
+    #[inline]
     pub fn of(route: &Route) -> Self {
         let Route { descriptor, term, leader } = route;
         Self {

@@ -54,41 +54,46 @@ impl<const N: usize> PartialEq for Kept<N> {
 
 impl<const N: usize> SmallBytes<N> {
     /// Copies `bytes`.
+    #[inline(always)]
     pub fn new(bytes: &[u8]) -> Self {
         Self::concat(&[bytes])
     }
 
     /// Copies `parts`, one after another.
-    #[inline]
+    #[inline(always)]
     pub fn concat(parts: &[&[u8]]) -> Self {
         const { assert!(N <= u8::MAX as usize) };
         let length = parts.iter().map(|part| part.len()).sum();
-        let fill = |mut rest: &mut [u8]| {
-            for part in parts {
-                rest[..part.len()].copy_from_slice(part);
-                rest = &mut rest[part.len()..];
-            }
-        };
         if length > N {
-            let mut bytes = Arc::from_iter(iter::repeat_n(0, length));
-            fill(Arc::get_mut(&mut bytes).expect("it has no copy yet"));
-            return Self(Kept::Heap(bytes));
+            return Self::on_heap(parts, length);
         }
         let mut padded = [0; N];
-        fill(&mut padded);
+        fill(&mut padded, parts);
         Self(Kept::Inline(length as u8, padded))
+    }
+
+    #[inline(never)]
+    fn on_heap(parts: &[&[u8]], length: usize) -> Self {
+        let mut bytes = Arc::from_iter(iter::repeat_n(0, length));
+        fill(Arc::get_mut(&mut bytes).expect("it has no copy yet"), parts);
+        Self(Kept::Heap(bytes))
     }
 
     /// Copies the first `length` of `bytes`. If there are enough after those, that takes no call.
     #[inline(always)]
     pub(crate) fn from_front(bytes: &[u8], length: usize) -> Self {
         let Some(front) = bytes.first_chunk::<N>().filter(|_| length <= N) else {
-            return Self::new(&bytes[..length]);
+            return Self::from_short_front(&bytes[..length]);
         };
         let mut padded = *front;
         let masks = ONES_THEN_ZEROS[ONES - length..].first_chunk::<N>().expect("N is below 256");
         padded.iter_mut().zip(masks).for_each(|(byte, mask)| *byte &= mask);
         Self(Kept::Inline(length as u8, padded))
+    }
+
+    #[inline(never)]
+    fn from_short_front(bytes: &[u8]) -> Self {
+        Self::new(bytes)
     }
 
     /// Adds it to the end of `bytes`.
@@ -112,6 +117,15 @@ impl<const N: usize> SmallBytes<N> {
     }
 }
 
+/// Where it is inlined, parts of a fixed length take no call.
+#[inline(always)]
+fn fill(mut room: &mut [u8], parts: &[&[u8]]) {
+    for part in parts {
+        room[..part.len()].copy_from_slice(part);
+        room = &mut room[part.len()..];
+    }
+}
+
 /// A string's first sixteen bytes as a number (an abbreviated key). Strings whose ranks differ sort
 /// as their ranks do.
 #[inline]
@@ -120,8 +134,8 @@ pub fn rank(bytes: &[u8]) -> u128 {
         (Some(first), _) => u128::from_be_bytes(*first),
         // The two halves overlap, where they agree.
         (None, Some((first, last))) => {
-            let [first, last] = [first, last].map(|half| u128::from(u64::from_be_bytes(*half)));
-            first << 64 | last << (8 * (16 - bytes.len()))
+            let (first, last) = (u64::from_be_bytes(*first), u64::from_be_bytes(*last));
+            u128::from(first) << 64 | u128::from(last) << (8 * (16 - bytes.len()))
         }
         _ => bytes.iter().zip((0..16).rev()).map(|(byte, at)| u128::from(*byte) << (8 * at)).sum(),
     }

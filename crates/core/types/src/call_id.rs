@@ -103,7 +103,13 @@ impl Serial {
 
     /// The next number. The counter wraps, and the tag stays.
     pub fn next(self) -> Self {
-        Self(self.0 & !COUNTER_MASK | (self.0 + 1) & COUNTER_MASK)
+        self.plus(1)
+    }
+
+    /// The number that comes `count` after it.
+    #[inline]
+    pub fn plus(self, count: u64) -> Self {
+        Self(self.0 & !COUNTER_MASK | (self.0 + count) & COUNTER_MASK)
     }
 
     /// A number that rises by one with each request, for spreading requests over nodes in rotation.

@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | A command for a range's log | `fragment`, in `tally_range` | [`Sizes::entry_bytes`] |
 //! | A frame for a peer | `Splitter`, in `tally_node` | [`Sizes::frame_bytes`] |
-//! | The calls or replies of a session | [`wire::batches`] | [`MAX_BATCH_BYTES`], or one item |
+//! | The calls or replies of a session | [`PackedCalls`](crate::PackedCalls), [`wire::batches`] | [`MAX_BATCH_BYTES`], or one item |
 //!
 //! That makes everything sendable. What keeps it from piling up is admission control, which counts
 //! each request by its [weight](Request::weight).
@@ -104,10 +104,18 @@ impl Request {
     /// How much work and memory the request takes, in plain transfers: one for every two
     /// operations, and one for each KiB that it brings or that it asks for. A weight is at least
     /// one.
+    #[inline]
     pub fn weight(&self) -> usize {
+        match self {
+            Self::Data(DataRequest::Read { .. }) => 1,
+            Self::Data(DataRequest::Commit(transaction)) => transaction.weight(),
+            _ => 1 + self.weighed_bytes() / BYTES_PER_WEIGHT,
+        }
+    }
+
+    fn weighed_bytes(&self) -> usize {
         let page = |items: u32| items.min(MAX_WEIGHED_ITEMS) as usize * ITEM_BYTES;
-        let bytes = match self {
-            Self::Data(DataRequest::Commit(transaction)) => return transaction.weight(),
+        match self {
             Self::Data(DataRequest::Write(op)) => op.action.value_bytes(),
             Self::Data(
                 DataRequest::History { limit, .. } | DataRequest::HistoryAfter { limit, .. },
@@ -128,8 +136,7 @@ impl Request {
             Self::Salvage(_) => page(MAX_WEIGHED_ITEMS),
             Self::Range(RangeRequest::Restore(step)) => wire::size::<Restore>(step),
             _ => 0,
-        };
-        1 + bytes / BYTES_PER_WEIGHT
+        }
     }
 }
 

@@ -62,11 +62,13 @@ impl Reply {
 
     /// Whether it shows that its sender hears the caller. A node that has stopped hearing anyone
     /// interrupts the calls that it had, and does so only some time later.
+    #[inline]
     pub fn is_sign_of_life(&self) -> bool {
         !matches!(self.result, Err(Rejection::Interrupted(_)))
     }
 
     /// About how many bytes of rows and records it has read. The rest of a reply is small.
+    #[inline]
     pub fn bytes_read(&self) -> usize {
         self.result.as_ref().map_or(0, Response::bytes_read)
     }
@@ -101,6 +103,7 @@ impl Response {
     }
 
     /// See [`Reply::bytes_read`].
+    #[inline]
     pub fn bytes_read(&self) -> usize {
         match self {
             Self::Record(Some(record)) => record.memo.len(),
@@ -264,6 +267,7 @@ const _: () = assert!(size_of::<Request>() <= 72);
 
 impl Request {
     /// The key and moment that decide which range the request goes to.
+    #[inline]
     pub fn target(&self) -> (&[u8], Timestamp) {
         let position = match self {
             Self::Data(request) => return request.target(),
@@ -284,6 +288,7 @@ impl Request {
     }
 
     /// Whether a lost answer leaves the sender unsure that nothing changed.
+    #[inline]
     pub fn may_write(&self) -> bool {
         match self {
             Self::Data(it) => it.is_write(),
@@ -327,6 +332,7 @@ impl From<ProtocolRequest> for Request {
 }
 
 impl DataRequest {
+    #[inline]
     fn target(&self) -> (&[u8], Timestamp) {
         match self {
             Self::Commit(transaction) => (&transaction.id, Timestamp::MAX),
@@ -341,6 +347,7 @@ impl DataRequest {
     }
 
     /// Whether it may change anything.
+    #[inline]
     pub fn is_write(&self) -> bool {
         matches!(self, Self::Commit(_) | Self::Write(_))
     }

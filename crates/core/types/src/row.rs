@@ -24,11 +24,13 @@ pub struct Row {
 
 impl Row {
     /// A row with nothing reserved.
+    #[inline]
     pub fn new(value: Value, total: i64, minimum: i64) -> Self {
         Self { value, total, minimum, reserved: Reservations::default() }
     }
 
     /// About how much room its value and its reservations take, by which pages are bounded.
+    #[inline]
     pub fn bytes(&self) -> usize {
         self.value.len() + self.reserved.bytes()
     }

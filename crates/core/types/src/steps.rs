@@ -115,9 +115,16 @@ impl<'a> Step<'a> {
         (u128::from(high) << 64 | u128::from(self.id.0)).to_le_bytes()
     }
 
+    /// Adds it to the end of `bytes`.
+    #[inline]
+    pub fn append_to(self, bytes: &mut Vec<u8>) {
+        bytes.extend_from_slice(&self.header(self.body.len()));
+        bytes.extend_from_slice(self.body);
+    }
+
     /// Takes one from the front of `bytes`, if a whole one is there.
     #[inline]
-    fn take(bytes: &mut &'a [u8]) -> Option<Self> {
+    pub fn take(bytes: &mut &'a [u8]) -> Option<Self> {
         let (header, rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
         let header = u128::from_le_bytes(*header);
         let (id, high) = (CallId(header as u64), (header >> 64) as u64);
@@ -170,12 +177,6 @@ impl Steps {
         self.0.len()
     }
 
-    /// Removes its steps, and keeps room for at most this many bytes.
-    pub fn clear(&mut self, room: usize) {
-        self.0.clear();
-        self.0.shrink_to(room);
-    }
-
     /// Starts bringing it into the processor's cache.
     pub fn prefetch(&self) {
         crate::prefetch(&self.0[..]);
@@ -226,8 +227,7 @@ impl Steps {
     /// Adds a step from another list.
     #[inline]
     pub fn push(&mut self, step: Step) {
-        self.0.extend_from_slice(&step.header(step.body.len()));
-        self.0.extend_from_slice(step.body);
+        step.append_to(&mut self.0);
         crate::prefetch_spare(&mut self.0);
     }
 

@@ -13,8 +13,10 @@ use serde::{
     de::{self, DeserializeOwned},
 };
 
+pub(crate) use self::usual::{
+    COMMIT, append_end_of_call, append_id, append_request, append_success, take_usual_success,
+};
 pub use self::usual::{append_call, decode_replies, take_usual_call};
-pub(crate) use self::usual::{append_id, append_success, take_usual_success};
 use crate::testhooks::check_variants;
 
 /// Bytes that are not the encoding of the expected type.

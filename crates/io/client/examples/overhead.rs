@@ -8,8 +8,8 @@ use futures::future::join_all;
 use tally_client::{AccountId, Client, Inbox, NodeId, RangeId, Settings, Transport, When};
 use tally_ledger::keys;
 use tally_types::{
-    AdoptionStage, Call, Descriptor, Head, Position, RangeRequest, Rejection, Reply, Request,
-    Response, Route, Span, Timestamp,
+    AdoptionStage, Call, Descriptor, Head, PackedCalls, Position, RangeRequest, Rejection, Reply,
+    Request, Response, Route, Span, Timestamp,
 };
 use tokio::sync::mpsc;
 
@@ -25,7 +25,8 @@ const ROUNDS: u64 = 400;
 struct Mirror(Inbox);
 
 impl Transport for Mirror {
-    fn send(&mut self, node: NodeId, calls: Vec<Call>) {
+    fn send(&mut self, node: NodeId, calls: PackedCalls) {
+        let calls = calls.unpack().unwrap();
         let reply = |Call { id, request, .. }| match request {
             Request::Range(RangeRequest::Describe(_)) => {
                 Reply { id, result: Err(Rejection::Redirect((0..RANGES).map(route).collect())) }

@@ -1,5 +1,7 @@
 //! The task that drives a pool's routers, and the queue that feeds it.
 
+mod links;
+
 use std::{
     collections::BTreeSet,
     fmt, mem,
@@ -11,12 +13,12 @@ use std::{
 };
 
 use futures::channel::oneshot;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rand::seq::IndexedRandom;
 use tally_routing::{Counters, RELAY_ABOVE, Relays, Router};
 use tally_types::{
-    Call, DataRequest, Failure, History, Map, NodeId, Reply, Request, Response, Uptime, limits,
-    prefetch, wire,
+    DataRequest, Failure, History, Map, NodeId, PackedCalls, PackedRequests, Reply, Request,
+    Response, Uptime, limits, prefetch, wire,
 };
 use tokio::{
     runtime::Handle,
@@ -24,6 +26,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
+use self::links::Links;
 use crate::{Backfill, Credentials, ImportGate, Mediator, NameCache, Settings, SharedIndexes, Via};
 
 const TICK: Duration = Duration::from_millis(10);
@@ -42,7 +45,7 @@ pub trait Transport: Send + 'static {
     /// Sends calls, without blocking. Delivery must be at most once: the router reports a definite
     /// failure when each copy that it sent has been rejected, and a duplicate could still take
     /// effect.
-    fn send(&mut self, node: NodeId, calls: Vec<Call>);
+    fn send(&mut self, node: NodeId, calls: PackedCalls);
 }
 
 /// Where a [`Transport`] delivers. Any thread may use it, and it never blocks for long.
@@ -97,12 +100,14 @@ impl Drop for Untaken {
 }
 
 impl Completion {
+    #[inline]
     fn prefetch(&self) {
         if let Self::Call(callback) = self {
             prefetch(&**callback);
         }
     }
 
+    #[inline]
     pub fn complete(self, result: Result<Response, Failure>, untaken: Option<Untaken>) {
         match self {
             Self::Wake(sender) => drop(sender.send((result, untaken))),
@@ -111,30 +116,35 @@ impl Completion {
     }
 }
 
-pub(crate) struct Submission {
-    pub request: Request,
-    pub via: Via,
-    /// Counted from when the driver takes it, which saves reading the clock for each request.
-    pub timeout: Duration,
-    pub deadline: Option<Instant>,
-    pub completion: Completion,
-}
-
-/// A [`Submission`] on its way to a router.
+/// What goes with a request on its way to a router.
 struct Queued {
-    request: Request,
-    completion: Completion,
+    unfinished: Unfinished,
+    /// Counted from when the driver takes it, which saves reading the clock for each request.
     timeout_nanos: u64,
     deadline: Uptime,
-    weight: u32,
-    via: Via,
     tag: u16,
+}
+
+impl Queued {
+    #[inline]
+    fn deadline(&self, now: Uptime) -> Uptime {
+        self.deadline.min(Uptime(now.0.saturating_add(self.timeout_nanos)))
+    }
+}
+
+/// All that waits for the pool's task.
+#[derive(Default)]
+struct Inputs {
+    events: Vec<Event>,
+    /// The usual requests, which are never moved as values, and what goes with each.
+    packed: PackedRequests,
+    queued: Vec<Queued>,
 }
 
 enum Event {
     Open(u16),
     Close(u16),
-    Submit(Queued),
+    Submit(Request, Via, Queued),
     Count(u16, oneshot::Sender<Counters>),
     Replies(NodeId, Vec<Reply>, Option<OwnedSemaphorePermit>),
     Disconnected(NodeId),
@@ -147,7 +157,7 @@ const _: () = assert!(size_of::<Event>() <= 128);
 
 #[derive(Default)]
 struct Queue {
-    events: Vec<Event>,
+    inputs: Inputs,
     /// The weight of the unfinished requests.
     in_flight: usize,
     /// How many tags have ever been given out, and those of them that are free again.
@@ -187,15 +197,20 @@ impl Shared {
         self.post_to(self.queue.lock(), event);
     }
 
-    #[inline(always)]
-    fn post_to(&self, mut queue: parking_lot::MutexGuard<Queue>, event: Event) {
+    fn post_to(&self, mut queue: MutexGuard<Queue>, event: Event) {
         if queue.stopped {
             return drop(queue);
         }
-        queue.events.push(event);
-        let first = queue.events.len() == 1;
+        queue.inputs.events.push(event);
+        self.wake_if_first(queue);
+    }
+
+    /// Call it after adding an input.
+    #[inline(always)]
+    fn wake_if_first(&self, queue: MutexGuard<Queue>) {
+        let is_first = queue.inputs.events.len() + queue.inputs.queued.len() == 1;
         drop(queue);
-        if first {
+        if is_first {
             self.wake.notify_one();
         }
     }
@@ -259,8 +274,15 @@ impl Lane {
         Self::open(self.shared.clone())
     }
 
+    /// The request ends after `timeout`, or at `deadline` if that is sooner.
     #[inline]
-    pub fn submit(&self, Submission { request, via, timeout, deadline, completion }: Submission) {
+    pub fn submit(
+        &self,
+        request: Request,
+        via: Via,
+        (timeout, deadline): (Duration, Option<Instant>),
+        completion: Completion,
+    ) {
         let weight = request.weight().try_into().unwrap_or(u32::MAX);
         if weight > MAX_UNMEASURED_WEIGHT && !self.can_send(&request) {
             let problem = "the transaction is too large to send; divide it";
@@ -275,9 +297,13 @@ impl Lane {
             Failure::Overloaded
         } else {
             queue.in_flight += weight as usize;
-            let queued =
-                Queued { request, completion, timeout_nanos, deadline, weight, via, tag: self.tag };
-            return self.shared.post_to(queue, Event::Submit(queued));
+            let unfinished = Unfinished { completion, weight, may_write: request.may_write() };
+            let queued = Queued { unfinished, timeout_nanos, deadline, tag: self.tag };
+            if via == Via::Route && queue.inputs.packed.try_push(&request) {
+                queue.inputs.queued.push(queued);
+                return self.shared.wake_if_first(queue);
+            }
+            return self.shared.post_to(queue, Event::Submit(request, via, queued));
         };
         drop(queue);
         if failure == Failure::Overloaded {
@@ -337,14 +363,14 @@ pub(crate) fn start<T: Transport>(settings: Settings, transport: impl FnOnce(Inb
     });
     let lane = Lane::open(shared.clone());
     let driver = Driver {
-        transport: transport(Inbox(shared.clone())),
+        links: Links::new(transport(Inbox(shared.clone()))),
         shared,
         settings,
         relays: Relays::default(),
         slots: Map::default(),
+        answered: Vec::new(),
         busy: Vec::new(),
         touched: Vec::new(),
-        links: Map::default(),
         down: BTreeSet::new(),
         heard: Vec::new(),
         finished: Vec::new(),
@@ -373,7 +399,7 @@ struct Slot {
 
 struct Driver<T> {
     shared: Arc<Shared>,
-    transport: T,
+    links: Links<T>,
     settings: Settings,
     relays: Relays,
     slots: Map<u16, Slot>,
@@ -381,13 +407,13 @@ struct Driver<T> {
     busy: Vec<u16>,
     /// The routers that may have output.
     touched: Vec<u16>,
-    /// The calls that this turn has gathered for each node.
-    links: Map<NodeId, Vec<Call>>,
     /// Nodes whose connection broke, and that have not been heard since.
     down: BTreeSet<NodeId>,
     /// By id, the nodes heard since the last tick. What one router hears spares the others their
     /// pings.
     heard: Vec<bool>,
+    /// For each reply of the group in hand, the request that it has finished.
+    answered: Vec<Option<Unfinished>>,
     finished: Vec<(Unfinished, Result<Response, Failure>)>,
     /// The room that this turn's replies have.
     permits: Vec<OwnedSemaphorePermit>,
@@ -398,7 +424,7 @@ struct Driver<T> {
 impl<T: Transport> Driver<T> {
     async fn run(mut self) {
         let shared = self.shared.clone();
-        let mut events = Vec::new();
+        let mut inputs = Inputs::default();
         let mut timer = Box::pin(sleep_until(shared.started));
         loop {
             tokio::select! {
@@ -406,10 +432,11 @@ impl<T: Transport> Driver<T> {
                 () = shared.wake.notified() => {}
                 () = &mut timer, if !self.busy.is_empty() => {}
             }
-            mem::swap(&mut events, &mut shared.queue.lock().events);
+            mem::swap(&mut inputs, &mut shared.queue.lock().inputs);
             let instant = Instant::now();
             let now = shared.uptime(instant);
-            events.drain(..).for_each(|event| self.handle(now, event));
+            inputs.events.drain(..).for_each(|event| self.handle(now, event));
+            self.submit_packed(now, &mut inputs);
             if instant >= timer.deadline() {
                 timer.as_mut().reset(instant + TICK);
                 self.tick(now);
@@ -437,7 +464,7 @@ impl<T: Transport> Driver<T> {
                     slot.closed = true;
                 }
             }
-            Event::Submit(queued) => self.submit(now, queued),
+            Event::Submit(request, via, queued) => self.submit(now, request, via, queued),
             Event::Count(tag, sender) => {
                 let _ = sender.send(self.slots[&tag].router.counters());
             }
@@ -469,39 +496,84 @@ impl<T: Transport> Driver<T> {
         }
     }
 
-    fn submit(&mut self, now: Uptime, queued: Queued) {
-        let Queued { request, completion, timeout_nanos, deadline, weight, via, tag } = queued;
-        let deadline = deadline.min(Uptime(now.0.saturating_add(timeout_nanos)));
+    /// Readies a lane's router for a new request.
+    fn rouse(&mut self, now: Uptime, tag: u16) {
         let slot = self.slots.get_mut(&tag).expect("a lane's router outlives it");
         if !mem::replace(&mut slot.busy, true) {
             self.busy.push(tag);
             self.down.iter().for_each(|node| slot.router.disconnected(now, *node));
         }
-        if !mem::replace(&mut slot.touched, true) {
-            self.touched.push(tag);
-        }
-        let unfinished = Unfinished { completion, weight, may_write: request.may_write() };
+        self.touch(tag);
+    }
+
+    fn submit(&mut self, now: Uptime, request: Request, via: Via, queued: Queued) {
+        let (deadline, Queued { unfinished, tag, .. }) = (queued.deadline(now), queued);
+        self.rouse(now, tag);
+        let router = &mut self.slots.get_mut(&tag).expect("it was just roused").router;
         match via {
-            Via::RouteInDoubt => slot.router.submit_in_doubt(now, request, deadline, unfinished),
-            Via::Node(node) => slot.router.submit_to(now, node, request, deadline, unfinished),
-            _ => slot.router.submit(now, request, deadline, unfinished),
+            Via::RouteInDoubt => router.submit_in_doubt(now, request, deadline, unfinished),
+            Via::Node(node) => router.submit_to(now, node, request, deadline, unfinished),
+            _ => router.submit(now, request, deadline, unfinished),
         }
     }
 
+    fn submit_packed(&mut self, now: Uptime, Inputs { packed, queued, .. }: &mut Inputs) {
+        let (mut requests, mut rest) = (packed.iter(), queued.drain(..));
+        while let Some(&Queued { tag, .. }) = rest.as_slice().first() {
+            self.rouse(now, tag);
+            let router = &mut self.slots.get_mut(&tag).expect("it was just roused").router;
+            while rest.as_slice().first().is_some_and(|next| next.tag == tag) {
+                let (queued, request) =
+                    rest.next().zip(requests.next()).expect("they come in pairs");
+                let deadline = queued.deadline(now);
+                if let Some((node, id, forward)) =
+                    router.submit_packed(now, request, deadline, queued.unfinished)
+                {
+                    self.links.add(node, |calls| calls.push_first(id, request, forward));
+                }
+            }
+        }
+        drop(requests);
+        packed.clear();
+    }
+
+    /// Takes replies in groups, and completes the requests that they plainly answer.
     fn receive(&mut self, now: Uptime, from: NodeId, replies: Vec<Reply>) {
-        let mut replies = replies.into_iter();
+        let (mut replies, mut answered) = (replies.into_iter(), mem::take(&mut self.answered));
         while let Some(first) = replies.as_slice().first() {
             let tag = first.id.tag();
             let Some(Slot { router, .. }) = self.touch(tag) else {
                 replies.next();
                 continue;
             };
-            let ids = replies.as_slice().iter().take(PREFETCH_GROUP).map(|reply| reply.id);
-            let group = ids.take_while(|id| id.tag() == tag);
-            let count = group.count();
-            router.prefetch(&replies.as_slice()[..count]);
-            replies.by_ref().take(count).for_each(|reply| router.receive(now, from, reply));
+            let group = &replies.as_slice()[..replies.len().min(PREFETCH_GROUP)];
+            let group =
+                &group[..group.iter().position(|it| it.id.tag() != tag).unwrap_or(group.len())];
+            router.prefetch(group);
+            let mut weight = 0;
+            for reply in group {
+                let request = router.try_finish(now, from, reply);
+                if let Some(request) = &request {
+                    request.completion.prefetch();
+                    weight += request.weight as usize;
+                }
+                answered.push(request);
+            }
+            self.shared.queue.lock().in_flight -= weight;
+            for (request, reply) in answered.drain(..).zip(&mut replies) {
+                match (request, reply) {
+                    (Some(request), Reply { result: Ok(response), .. }) => {
+                        self.complete(request, Ok(response));
+                    }
+                    (Some(_), _) => unreachable!("a rejection finishes nothing at once"),
+                    (None, reply) => {
+                        let slot = self.slots.get_mut(&tag).expect("it was just touched");
+                        slot.router.receive(now, from, reply);
+                    }
+                }
+            }
         }
+        self.answered = answered;
     }
 
     fn heard(&mut self, node: NodeId) -> &mut bool {
@@ -545,7 +617,7 @@ impl<T: Transport> Driver<T> {
             let slot = self.slots.get_mut(&tag).expect("only this loop removes routers");
             slot.touched = false;
             for (node, call) in slot.router.take_calls() {
-                self.links.entry(node).or_default().push(call);
+                self.links.add(node, |calls| calls.push(&call));
             }
             self.finished.extend(slot.router.take_finished());
             if slot.closed && slot.router.pending() == 0 {
@@ -554,10 +626,7 @@ impl<T: Transport> Driver<T> {
                 self.shared.queue.lock().free_tags.push(tag);
             }
         }
-        for (node, calls) in self.links.iter_mut().filter(|(_, calls)| !calls.is_empty()) {
-            let next = Vec::with_capacity(calls.len());
-            self.transport.send(*node, mem::replace(calls, next));
-        }
+        self.links.send();
         if !self.finished.is_empty() {
             let weight: usize =
                 self.finished.iter().map(|(request, _)| request.weight as usize).sum();
@@ -575,6 +644,7 @@ impl<T: Transport> Driver<T> {
     }
 
     /// Hands a result over, unless it is a large read and too many of those wait to be taken.
+    #[inline(always)]
     fn complete(&self, request: Unfinished, result: Result<Response, Failure>) {
         let Unfinished { completion, may_write, .. } = request;
         let bytes = match (&completion, &result) {
@@ -597,9 +667,9 @@ impl<T> Drop for Driver<T> {
     fn drop(&mut self) {
         let mut queue = self.shared.queue.lock();
         queue.stopped = true;
-        let events = mem::take(&mut queue.events);
+        let inputs = mem::take(&mut queue.inputs);
         // A callback may hold a client, which takes the lock as it drops.
         drop(queue);
-        drop(events);
+        drop(inputs);
     }
 }

@@ -18,9 +18,7 @@ use parking_lot::Mutex;
 use tally_routing::WRONG_RELEASE;
 use tally_security::TlsMismatch;
 use tally_types::{
-    Call, Denial, Map, NodeId, Rejection, Reply, Set,
-    limits::{MAX_BATCH_BYTES, MAX_MESSAGE_BYTES},
-    wire,
+    Denial, Map, NodeId, PackedCalls, Rejection, Reply, Set, limits::MAX_MESSAGE_BYTES, wire,
 };
 use tokio::{
     sync::{Notify, mpsc},
@@ -298,13 +296,13 @@ impl Book {
 struct Streams {
     book: Arc<Book>,
     inbox: Inbox,
-    queues: Map<NodeId, mpsc::Sender<Vec<Call>>>,
+    queues: Map<NodeId, mpsc::Sender<PackedCalls>>,
     /// Dropping it ends them.
     tasks: JoinSet<()>,
 }
 
 impl Transport for Streams {
-    fn send(&mut self, node: NodeId, calls: Vec<Call>) {
+    fn send(&mut self, node: NodeId, calls: PackedCalls) {
         let queue = self.queues.entry(node).or_insert_with(|| {
             let (sender, queue) = mpsc::channel(QUEUED_MESSAGES);
             let link = Link { node, book: self.book.clone(), inbox: self.inbox.clone() };
@@ -327,7 +325,7 @@ struct Link {
 
 impl Link {
     /// Connects whenever there is something to send.
-    async fn run(self, mut queue: mpsc::Receiver<Vec<Call>>) {
+    async fn run(self, mut queue: mpsc::Receiver<PackedCalls>) {
         let mut pause = RECONNECT_PAUSE.0;
         while let Some(calls) = queue.recv().await {
             let refusal = self.book.refusal.lock().clone();
@@ -362,8 +360,10 @@ impl Link {
     }
 
     /// Answers all the calls that wait, as the node would have.
-    fn deny(&self, first: Vec<Call>, queue: &mut mpsc::Receiver<Vec<Call>>, why: Rejection) {
-        let calls = first.into_iter().chain(std::iter::from_fn(|| queue.try_recv().ok()).flatten());
+    fn deny(&self, first: PackedCalls, queue: &mut mpsc::Receiver<PackedCalls>, why: Rejection) {
+        let lists = [first].into_iter().chain(std::iter::from_fn(|| queue.try_recv().ok()));
+        // A node would not have read a call that does not decode either.
+        let calls = lists.flat_map(|list| list.unpack().unwrap_or_default());
         let replies = calls.map(|call| Reply { id: call.id, result: Err(why.clone()) });
         self.inbox.replies(self.node, replies.collect());
     }
@@ -399,8 +399,8 @@ impl Link {
     /// Carries calls until the connection is lost, or else returns once they have been denied.
     async fn converse(
         &self,
-        mut calls: Vec<Call>,
-        queue: &mut mpsc::Receiver<Vec<Call>>,
+        calls: PackedCalls,
+        queue: &mut mpsc::Receiver<PackedCalls>,
     ) -> Result<(), Trouble> {
         let opened = match self.open().await? {
             Some(opened) => opened,
@@ -414,13 +414,20 @@ impl Link {
             }
         };
         let send = async {
+            let mut waiting = Some(calls);
             loop {
                 // Calls gather while the stream has no room, and then go as one message.
                 let room = sender.reserve().await?;
-                if calls.is_empty() {
-                    calls = queue.recv().await.ok_or("the pool has ended")?;
+                let mut calls = match waiting.take() {
+                    Some(calls) => calls,
+                    None => queue.recv().await.ok_or("the pool has ended")?,
+                };
+                while waiting.is_none()
+                    && let Ok(more) = queue.try_recv()
+                {
+                    waiting = calls.try_append(more).err();
                 }
-                room.send(fill(&mut calls, queue));
+                room.send(Batch { payload: calls.encode_as_list().into() });
             }
         };
         let receive = async {
@@ -434,25 +441,4 @@ impl Link {
             result = receive => result,
         }
     }
-}
-
-/// Encodes `calls` and whatever else is queued as one list, and leaves in `calls` what did not fit.
-fn fill(calls: &mut Vec<Call>, queue: &mut mpsc::Receiver<Vec<Call>>) -> Batch {
-    let (mut body, mut count) = (Vec::with_capacity(calls.len() * 48), 0usize);
-    loop {
-        let mut taken = 0;
-        while taken < calls.len() && body.len() < MAX_BATCH_BYTES {
-            wire::append_call(calls[taken].id, &calls[taken], &mut body);
-            taken += 1;
-        }
-        calls.drain(..taken);
-        count += taken;
-        match calls.is_empty().then(|| queue.try_recv()) {
-            Some(Ok(more)) => *calls = more,
-            _ => break,
-        }
-    }
-    let mut payload = wire::encode(&count);
-    payload.extend_from_slice(&body);
-    Batch { payload: payload.into() }
 }

@@ -25,7 +25,7 @@ use crate::{
     Client, Cluster, Credentials, Expected, Inbox, Mediator, NameCache, SharedIndexes, Transport,
     Via,
     confinement::census,
-    driver::{self, Completion, Lane, Submission},
+    driver::{self, Completion, Lane},
     feed::Detach,
 };
 
@@ -114,6 +114,7 @@ impl Session {
         self.clone().changed(|it| it.deadline = Some(deadline))
     }
 
+    #[inline]
     fn submit(&self, request: Request, via: Via, completion: Completion) {
         if self.must_check_history(&request) {
             return self.submit_in_history(request, via, completion);
@@ -171,19 +172,14 @@ impl Session {
         });
     }
 
+    #[inline(always)]
     fn submit_at_once(&self, request: Request, via: Via, completion: Completion) {
         let timeout = match (self.0.timeout, via) {
             (None, _) => via.timeout(),
             (Some(timeout), Via::RouteBriefly) => via.timeout().min(timeout / 2),
             (Some(timeout), _) => timeout,
         };
-        self.0.lane.submit(Submission {
-            request,
-            via,
-            timeout,
-            deadline: self.0.deadline,
-            completion,
-        });
+        self.0.lane.submit(request, via, (timeout, self.0.deadline), completion);
     }
 }
 
@@ -487,13 +483,15 @@ impl Client {
             let read = async move { done(client.balance(id, when).await) };
             return drop(self.cluster.0.lane.runtime().spawn(read));
         }
-        self.submit(Account::request(id, when), move |result| match result {
-            Ok(Response::Row { at, head }) if head.needs_index(at) => {
-                let (runtime, row) =
-                    (client.cluster.0.lane.runtime().clone(), Response::Row { at, head });
+        self.submit(Account::request(id, when), move |result| match &result {
+            Ok(Response::Row { at, head }) if !head.needs_index(*at) => {
+                done(Account::from_head(id, *at, head));
+            }
+            Ok(response) => {
+                let (runtime, row) = (client.cluster.0.lane.runtime().clone(), response.clone());
                 runtime.spawn(async move { done(client.account_seen(id, row).await) });
             }
-            _ => done(result.map_err(Error::from).and_then(|r| Account::from_response(id, r))),
+            Err(failure) => done(Err(failure.clone().into())),
         });
     }
 }

@@ -9,9 +9,8 @@ use std::{io, sync::Arc};
 use futures::{Stream, StreamExt};
 use tally_client::{Client, Settings, Transport};
 use tally_types::{
-    Call, Map, NodeId, Overload, ReplyBatch,
-    limits::{MAX_BATCH_BYTES, MAX_HEADER_BYTES, MAX_MESSAGE_BYTES},
-    wire,
+    Map, NodeId, Overload, PackedCalls, ReplyBatch,
+    limits::{MAX_HEADER_BYTES, MAX_MESSAGE_BYTES},
 };
 use tokio::{sync::mpsc, time::sleep};
 
@@ -54,14 +53,14 @@ pub fn start(
 
 struct Links {
     link: Link,
-    queues: Map<NodeId, mpsc::Sender<Sent<Vec<Call>>>>,
+    queues: Map<NodeId, mpsc::Sender<Sent<PackedCalls>>>,
 }
 
 impl Transport for Links {
     /// This has room for the checks that a gateway adds to a client's largest transaction.
     const MAX_REQUEST_BYTES: usize = MAX_MESSAGE_BYTES - MAX_HEADER_BYTES;
 
-    fn send(&mut self, node: NodeId, calls: Vec<Call>) {
+    fn send(&mut self, node: NodeId, calls: PackedCalls) {
         let queue = self.queues.entry(node).or_insert_with(|| {
             let (sender, queue) = mpsc::channel(MAX_QUEUED_BATCHES);
             tokio::spawn(self.link.clone().carry(node, queue));
@@ -70,9 +69,7 @@ impl Transport for Links {
             self.link.gateway.set_zones(members.iter().map(|it| (it.id, it.zone)).collect());
             sender
         });
-        for (_, batch) in wire::batches(calls, MAX_BATCH_BYTES) {
-            let _ = queue.try_send(Sent::now(batch));
-        }
+        let _ = queue.try_send(Sent::now(calls));
     }
 }
 
@@ -87,7 +84,7 @@ struct Link {
 impl Link {
     /// Keeps a session with one node for as long as there are calls for that node. The link sends
     /// nothing twice: retries are left to the router.
-    async fn carry(self, node: NodeId, mut queue: mpsc::Receiver<Sent<Vec<Call>>>) {
+    async fn carry(self, node: NodeId, mut queue: mpsc::Receiver<Sent<PackedCalls>>) {
         while let Some(first) = queue.recv().await {
             let calls = queued(first, &mut queue);
             if node == self.me {
@@ -103,7 +100,7 @@ impl Link {
         }
     }
 
-    async fn call_local(&self, queue: impl Stream<Item = Sent<Vec<Call>>> + Unpin) {
+    async fn call_local(&self, queue: impl Stream<Item = Sent<PackedCalls>> + Unpin) {
         let (calls, replies) = self.sessions.open();
         let send = calls.serve_gateway(queue.map(|sent| sent.message));
         let receive = replies.for_each(async |sent| {
@@ -119,7 +116,7 @@ impl Link {
     async fn call_remote(
         &self,
         node: NodeId,
-        queue: impl Stream<Item = Sent<Vec<Call>>> + Unpin,
+        queue: impl Stream<Item = Sent<PackedCalls>> + Unpin,
     ) -> io::Result<()> {
         let (mut incoming, outgoing) = self.peers.dial(node, Purpose::Calls).await?;
         let receive = async {

@@ -25,7 +25,7 @@ use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use tally_node::{ClientId, Requester};
 use tally_types::{
-    Call, Map, Overload, OverloadCounts, Rejection, Reply, ReplyBatch,
+    Call, Map, Overload, OverloadCounts, PackedCalls, Rejection, Reply, ReplyBatch,
     limits::{MAX_BATCH_BYTES, MAX_REPLY_BYTES},
     wire,
 };
@@ -243,10 +243,11 @@ impl Calls {
         }
     }
 
-    /// Gives the node a gateway's calls, until `batches` or the session ends.
-    pub async fn serve_gateway(&self, batches: impl Stream<Item = Vec<Call>>) {
+    /// Gives the node a gateway's calls, until `batches` or the session ends, or a batch does not decode.
+    pub async fn serve_gateway(&self, batches: impl Stream<Item = PackedCalls>) {
         let mut batches = pin!(batches);
         while let Some(calls) = batches.next().await
+            && let Ok(calls) = calls.unpack()
             && self.submit(calls).await
         {}
     }

@@ -133,7 +133,7 @@ impl LoadThread {
         let worker = Worker { clients, gateways, funded, log, origin, tick, timeout };
         thread::Builder::new().name("load".into()).spawn(move || {
             runtime.block_on(async {
-                worker.offer(Box::new(schedule)).await?;
+                worker.offer(schedule).await?;
                 drop(offering);
                 Ok(worker.settle().await)
             })

@@ -23,7 +23,7 @@ use crate::{
     distributed::HostClock,
     gateway::{Gateways, translate},
     meter::{Ending, Meter},
-    workload::{Action, HistoryKind, Moment, Schedule},
+    workload::{Action, HistoryKind, Moment},
 };
 
 /// The most requests sent before answers get a turn.
@@ -44,9 +44,10 @@ pub struct Origin {
 impl Origin {
     /// Bounds, on the history's clock, on a request that was `sent` and has ended `now`, and how far
     /// that clock may be wrong.
+    #[inline]
     pub fn span(&self, sent: Duration, now: Duration) -> ([u64; 2], Duration) {
         match &self.host {
-            None => ([sent, now].map(|time| time.as_nanos() as u64), Duration::ZERO),
+            None => ([sent.as_nanos() as u64, now.as_nanos() as u64], Duration::ZERO),
             Some(host) => host.since(self.instant + sent).unwrap_or(([0, u64::MAX], Duration::MAX)),
         }
     }
@@ -74,6 +75,7 @@ impl WorkerLog {
     }
 
     /// Returns when the request ended.
+    #[inline(always)]
     fn record(&mut self, sent: Duration, op: Op) -> Duration {
         let now = self.origin.instant.elapsed();
         let ([start, end], error) = self.origin.span(sent, now);
@@ -97,6 +99,7 @@ impl PendingRequest {
         Duration::from_nanos(self.times[1])
     }
 
+    #[inline(always)]
     fn close(self, op: Result<Op, Error>, done: Ending, failed: Ending) {
         let mut log = self.log.lock();
         log.ended += 1;
@@ -112,8 +115,15 @@ impl PendingRequest {
         self.close(op, Ending::Read, Ending::ReadFailed);
     }
 
+    #[inline]
     fn balance(self, id: AccountId, when: When, answer: Result<AsOf<Option<Account>>, Error>) {
-        self.read(answer.map(|it| record::read(when, it.timestamp, [(id, it.value)])));
+        match answer {
+            Ok(AsOf { timestamp, ref value }) => {
+                let op = record::balance(when, timestamp, id, value.as_ref());
+                self.close(Ok(op), Ending::Read, Ending::ReadFailed);
+            }
+            Err(error) => self.read(Err(error)),
+        }
     }
 
     fn transfer(self, transfer: Transfer, answer: Result<Receipt, Error>, first: bool) {
@@ -188,7 +198,10 @@ pub struct Worker {
 
 impl Worker {
     /// Sends each request as it falls due, and returns when all have ended.
-    pub async fn offer(&self, schedule: Schedule) -> anyhow::Result<()> {
+    pub async fn offer(
+        &self,
+        schedule: impl Iterator<Item = (Duration, Action)>,
+    ) -> anyhow::Result<()> {
         let (mut timer, mut schedule) = (Timer::default(), schedule.peekable());
         let (mut rng, mut begun): (SmallRng, _) = (rand::make_rng(), 0);
         tokio::time::sleep_until(self.origin.instant.into()).await;
@@ -197,7 +210,11 @@ impl Worker {
             let mut burst = 0;
             while let Some((due, action)) = schedule.next_if(|next| next.0 <= now && burst < BURST)
             {
-                self.send(&self.clients[rng.random_range(0..self.clients.len())], action, due, now);
+                let client = match &self.clients[..] {
+                    [only] => only,
+                    all => &all[rng.random_range(0..all.len())],
+                };
+                self.send(client, action, due, now);
                 burst += 1;
             }
             begun += burst;
@@ -216,6 +233,7 @@ impl Worker {
         Ok(())
     }
 
+    #[inline]
     fn send(&self, client: &Client, action: Action, due: Duration, now: Duration) {
         let (kind, action) = match action {
             Action::History(kind, action) => (Some(kind), *action),
@@ -226,7 +244,7 @@ impl Worker {
             log.ended += 1;
             return log.meter.count(unsent(&action).of_kind(kind), due, now);
         }
-        let times = [due, now].map(|time| time.as_nanos() as u64);
+        let times = [due.as_nanos() as u64, now.as_nanos() as u64];
         let pending = PendingRequest { log: self.log.clone(), times, kind };
         match &self.gateways {
             Some(gateways) => self.send_to_gateway(gateways, client, action, pending),
@@ -288,6 +306,7 @@ impl Worker {
         }
     }
 
+    #[inline]
     fn send_routed(&self, client: &Client, action: Action, pending: PendingRequest) {
         let now = pending.start();
         let when = |moment| self.when(moment, now);

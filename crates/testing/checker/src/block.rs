@@ -5,6 +5,7 @@
 
 use std::io;
 
+use postcard::ser_flavors::Flavor;
 use serde::{Serialize, de::DeserializeOwned};
 
 /// A record with up to three times in it. Which it has must not depend on their values.
@@ -19,19 +20,37 @@ pub struct Block {
 }
 
 impl Block {
+    #[inline(always)]
     pub fn push(&mut self, mut record: impl Timed) {
         for (time, previous) in record.times().into_iter().zip(&mut self.previous) {
             let Some(time) = time else { continue };
             let difference = time.wrapping_sub(std::mem::replace(previous, *time)).cast_signed();
             *time = ((difference << 1) ^ (difference >> 63)).cast_unsigned();
         }
-        let bytes = std::mem::take(&mut self.bytes);
-        self.bytes = postcard::to_extend(&record, bytes).expect("every record can be encoded");
+        let encoded = postcard::serialize_with_flavor(&record, Appender(&mut self.bytes));
+        encoded.expect("every record can be encoded");
     }
 
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.previous = [0; 3];
+    }
+}
+
+/// Copies byte by byte, which for a number is quicker than a call.
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
     }
 }
 

@@ -20,6 +20,7 @@ const BLOCK_BYTES: usize = 256 << 10;
 const QUEUED_BLOCKS: usize = 1024;
 
 impl Timed for Event {
+    #[inline]
     fn times(&mut self) -> [Option<&mut u64>; 3] {
         let timestamp = match &mut self.op {
             Op::Read { timestamp, .. } => Some(timestamp),
@@ -78,6 +79,7 @@ pub struct Recorder {
 
 impl Recorder {
     /// Adds one event.
+    #[inline(always)]
     pub fn record(&mut self, event: Event) {
         self.block.push(event);
         if self.block.bytes.len() >= BLOCK_BYTES {

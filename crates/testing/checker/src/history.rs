@@ -285,12 +285,13 @@ impl TransferId {
     /// Sixteen hex digits stand for their own value, so that a violation names an id that can be
     /// looked up. Any other id is hashed.
     pub fn new(payer: u64, id: &[u8]) -> Self {
-        let append = |number: u64, digit: &u8| match digit {
-            b'0'..=b'9' => Some(number << 4 | u64::from(digit - b'0')),
-            b'a'..=b'f' => Some(number << 4 | u64::from(digit - b'a' + 10)),
-            _ => None,
-        };
-        let number = if id.len() == 16 { id.iter().try_fold(0, append) } else { None };
+        // Digits and letters come at random, so no branch tells them apart.
+        let (mut number, mut is_hex) = (0, id.len() == 16);
+        for digit in id.iter().take(16) {
+            is_hex &= digit.is_ascii_digit() | (b'a'..=b'f').contains(digit);
+            number = number << 4 | u64::from((digit & 0xf) + 9 * (digit >> 6));
+        }
+        let number = is_hex.then_some(number);
         let id = number.unwrap_or_else(|| {
             let mut hasher = DefaultHasher::new();
             hasher.write(id);

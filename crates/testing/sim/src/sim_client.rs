@@ -21,7 +21,9 @@ use futures::{
 use tally_client::{Cluster, Runtime, Via, feed::Detach};
 use tally_node::ClientId;
 use tally_routing::{Relays, Router};
-use tally_types::{Call, Failure, NodeId, Reply, Request, Response, Timestamp, Uptime};
+use tally_types::{
+    Call, Failure, NodeId, PackedRequests, Reply, Request, Response, Timestamp, Uptime,
+};
 
 use crate::{Rng, event_queue::EventQueue, world::Event};
 
@@ -123,6 +125,8 @@ pub(crate) struct Connection {
 
 struct ClientState {
     router: Router<Done>,
+    /// The calls that the router has left to its caller to send.
+    first_copies: Vec<(NodeId, Call)>,
     beside: Option<NodeId>,
     connected: BTreeMap<NodeId, ClientId>,
 }
@@ -157,7 +161,12 @@ impl SimClients {
         self.shared.borrow_mut().rng.get_or_insert_with(|| Rng::new(!seed));
         let mut router = Router::new(seeds, beside, seed);
         router.set_relays(relays);
-        self.states.push(ClientState { router, beside, connected: BTreeMap::new() });
+        self.states.push(ClientState {
+            router,
+            first_copies: Vec::new(),
+            beside,
+            connected: BTreeMap::new(),
+        });
         let (shared, spawner) = (self.shared.clone(), self.tasks.spawner());
         SimClient { number: self.states.len() - 1, timeout: None, shared, spawner }
     }
@@ -180,7 +189,12 @@ impl SimClients {
         self.touched.insert(index);
         let ClientState { router, connected, .. } = &mut self.states[index];
         if connected.get(&node) == Some(&id) {
-            replies.into_iter().for_each(|reply| router.receive(uptime(time), node, reply));
+            for reply in replies {
+                match router.try_finish(uptime(time), node, &reply) {
+                    Some(done) => _ = done.send(Ok(reply.result.expect("it is an answer"))),
+                    None => router.receive(uptime(time), node, reply),
+                }
+            }
         }
     }
 
@@ -221,10 +235,20 @@ impl SimClients {
             for (index, request, via, timeout, done) in requests {
                 self.touched.insert(index);
                 self.busy.insert(index);
-                let router = &mut self.states[index].router;
+                let ClientState { router, first_copies, .. } = &mut self.states[index];
+                let mut packed = PackedRequests::default();
                 match via {
                     Via::Node(node) => router.submit_to(now, node, request, now + timeout, done),
                     Via::RouteInDoubt => router.submit_in_doubt(now, request, now + timeout, done),
+                    Via::Route if packed.try_push(&request) => {
+                        let packed = packed.iter().next().expect("it was just added");
+                        if let Some((node, id, forward)) =
+                            router.submit_packed(now, packed, now + timeout, done)
+                        {
+                            first_copies
+                                .push((node, Call { forward, ..Call::new(id, packed.unpack()) }));
+                        }
+                    }
                     _ => router.submit(now, request, now + timeout, done),
                 }
             }
@@ -242,8 +266,8 @@ impl SimClients {
     fn take_calls(&mut self) -> BTreeMap<ClientId, Vec<Call>> {
         let mut calls = BTreeMap::<_, Vec<_>>::new();
         for index in mem::take(&mut self.touched) {
-            let ClientState { router, beside, connected } = &mut self.states[index];
-            for (node, call) in router.take_calls() {
+            let ClientState { router, first_copies, beside, connected } = &mut self.states[index];
+            for (node, call) in router.take_calls().chain(first_copies.drain(..)) {
                 let id = connected.entry(node).or_insert_with(|| {
                     self.connections.push(Connection {
                         index,

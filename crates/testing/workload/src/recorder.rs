@@ -38,6 +38,7 @@ pub fn opened(opened: &Opened) -> check::Opened {
 }
 
 /// The sending of a transfer.
+#[inline]
 pub fn transfer(transfer: &Transfer, answer: &Result<Receipt, Error>) -> Op {
     let answer = answer.as_ref().map(outcome).map_err(failure);
     Op::Transfer { id: identity(transfer.payer(), transfer.id()), legs: legs(transfer), answer }
@@ -64,6 +65,7 @@ pub fn lookup(account: AccountId, id: &TransferId, found: Option<(Transfer, Rece
 }
 
 /// A read of balances.
+#[inline]
 pub fn read(
     when: When,
     at: Timestamp,
@@ -71,6 +73,13 @@ pub fn read(
 ) -> Op {
     let balances = accounts.into_iter().map(|(id, found)| (id.0, found.map(|it| it.balance)));
     Op::Read { when: moment(when), timestamp: at.0, balances: balances.collect() }
+}
+
+/// The same for one account.
+#[inline]
+pub fn balance(when: When, at: Timestamp, id: AccountId, found: Option<&Account>) -> Op {
+    let balances = [(id.0, found.map(|it| it.balance))].into();
+    Op::Read { when: moment(when), timestamp: at.0, balances }
 }
 
 /// A statement, from the answer to a `DataRequest::History`.
@@ -202,6 +211,7 @@ fn translate_legs(legs: &[Leg]) -> check::Legs {
 }
 
 /// Which moment a read asked for.
+#[inline]
 pub fn moment(when: When) -> check::When {
     match when {
         When::Now => check::When::Strong,

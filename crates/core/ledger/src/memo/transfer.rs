@@ -109,20 +109,29 @@ impl<'a> TransferMemo<'a> {
 
 /// The memo of a transfer that has no extras.
 pub(crate) fn encode_plain(legs: &[Leg], metadata: &str) -> Value {
-    const INFALLIBLE: &str = "writing to memory cannot fail";
     let named = legs.iter().any(|leg| leg.currency != Currency::USD);
-    let header = legs.len() * 2 + usize::from(named);
-    let mut bytes = postcard::to_extend(&header, SmallVec::<[u8; 32]>::new()).expect(INFALLIBLE);
+    let mut bytes = SmallVec::new();
+    encode_number(legs.len() as u64 * 2 + u64::from(named), &mut bytes);
     for (index, leg) in legs.iter().enumerate() {
-        bytes = postcard::to_extend(&leg.account.0, bytes).expect(INFALLIBLE);
+        encode_number(leg.account.0, &mut bytes);
         if named || index + 1 < legs.len() {
-            bytes = postcard::to_extend(&leg.amount, bytes).expect(INFALLIBLE);
+            encode_number((leg.amount << 1 ^ leg.amount >> 63) as u64, &mut bytes);
         }
         if named {
             encode_currency(leg.currency, &mut bytes);
         }
     }
     Value::concat(&[&bytes, metadata.as_bytes()])
+}
+
+/// As [`wire::append`].
+#[inline]
+fn encode_number(mut number: u64, bytes: &mut SmallVec<[u8; 32]>) {
+    while number >= 0x80 {
+        bytes.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    bytes.push(number as u8);
 }
 
 /// The memo of any transfer. `swept` is what it moved, if it is a sweep.

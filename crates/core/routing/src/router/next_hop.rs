@@ -1,14 +1,13 @@
 //! Where a request's next copy goes.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
-use tally_types::{Forward, Key, NodeId, Position, RangeRequest, Request, Route, Serial, Uptime};
+use tally_types::{Forward, Key, NodeId, Position, RangeRequest, Serial, Timestamp, Uptime};
 
 use super::{Router, probing::PROBE_DEADLINE};
 use crate::{
-    peers::Peers,
     pending::Owner,
-    search::{RouteVersion, Search, SearchTarget},
+    search::{RouteVersion, SearchTarget},
 };
 
 /// Requests that get through without a good route refresh the cache at this pace, and no faster.
@@ -24,17 +23,6 @@ pub(super) enum NextHop {
     Wait(SearchTarget, Option<RouteVersion>),
     /// Try again in a while.
     Sleep,
-}
-
-/// A route's leader, unless it is being sought, is suspected, or is reached by a detour.
-#[inline]
-pub(super) fn clear_leader(
-    route: &Route,
-    searches: &BTreeMap<SearchTarget, Search>,
-    peers: &mut Peers,
-) -> Option<NodeId> {
-    let is_sought = searches.contains_key(&SearchTarget::Leader(route.descriptor.id));
-    route.leader.filter(|it| !is_sought && peers.is_direct(*it))
 }
 
 impl<T> Router<T> {
@@ -77,17 +65,23 @@ impl<T> Router<T> {
 
     /// Where the first copy of a request that suits relays goes, if nothing stands in its way: no
     /// search, suspicion or detour.
+    #[inline(always)]
     pub(super) fn clear_way(
         &mut self,
         now: Uptime,
-        request: &Request,
-    ) -> Option<(NodeId, Forward)> {
-        let (key, at) = request.target();
+        key: &[u8],
+        at: Timestamp,
+    ) -> Option<(NodeId, Forward, RouteVersion)> {
         let route = self.routes.find(key, at)?;
-        let leader = clear_leader(route, &self.searches, &mut self.peers)?;
+        let version = RouteVersion::of(route);
+        let is_sought = self.searches.contains_key(&SearchTarget::Leader(version.range));
+        let leader = route.leader.filter(|it| !is_sought && self.peers.is_direct(*it))?;
+        if !self.relays.are_used() {
+            return Some((leader, Forward::No, version));
+        }
         Some(match self.relays.choose(now, route, Some(leader), self.home, &mut self.peers) {
-            Some((relay, guess)) => (relay, Forward::Try(guess?)),
-            None => (leader, Forward::No),
+            Some((relay, guess)) => (relay, Forward::Try(guess?), version),
+            None => (leader, Forward::No, version),
         })
     }
 

@@ -78,6 +78,7 @@ impl<T> Router<T> {
     }
 
     /// Notes a sign, other than a reply, that a node is up and hears the router's own machine.
+    #[inline]
     pub fn heard(&mut self, now: Uptime, from: NodeId) {
         if self.peers.heard(now, from) {
             self.resume_searches(now, from);

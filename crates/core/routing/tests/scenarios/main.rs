@@ -3,6 +3,6 @@
 mod cache;
 mod failures;
 mod finding;
+mod first_copies;
 mod relays;
-mod steps;
 mod world;

@@ -83,6 +83,8 @@ pub struct World {
     /// Who served each request, other than probes and look-ups.
     pub servers: Vec<u16>,
     pub results: Vec<Option<(u64, Answer)>>,
+    /// Whether reads and commits are packed, as a client's are.
+    pub packs: bool,
     arriving: Vec<(u64, NodeId, Reply)>,
     /// The calls that the router has left to its caller to send.
     steps: Vec<(NodeId, Call)>,
@@ -101,6 +103,7 @@ impl World {
             results: Vec::new(),
             arriving: Vec::new(),
             steps: Vec::new(),
+            packs: true,
         };
         world.tell(1..=10, &route(1, 1, 0..1, &[8, 9, 10]));
         world
@@ -138,7 +141,14 @@ impl World {
     pub fn submit(&mut self, request: Request) -> usize {
         let (now, token) = (self.uptime(), self.results.len());
         self.results.push(None);
-        self.router.submit(now, request, now + Duration::from_secs(5), token);
+        let (deadline, mut list) = (now + Duration::from_secs(5), PackedRequests::default());
+        if !(self.packs && list.try_push(&request)) {
+            self.router.submit(now, request, deadline, token);
+        } else if let Some((to, id, forward)) =
+            self.router.submit_packed(now, list.iter().next().unwrap(), deadline, token)
+        {
+            self.steps.push((to, Call { forward, ..Call::new(id, request) }));
+        }
         token
     }
 
@@ -165,7 +175,10 @@ impl World {
     fn receive(&mut self, from: NodeId, reply: Reply) {
         let (now, mut steps) = (self.uptime(), Steps::default());
         let Ok(response @ Response::Vote(vote)) = &reply.result else {
-            return self.router.receive(now, from, reply);
+            return match self.router.try_finish(now, from, &reply) {
+                Some(token) => self.note_result(token, Ok(reply.result.unwrap())),
+                None => self.router.receive(now, from, reply),
+            };
         };
         steps.pack_vote(NodeId(0), reply.id, vote);
         if let Some(token) = self.router.receive_vote(now, from, steps.at(0)) {
@@ -281,6 +294,7 @@ impl World {
             Request::Protocol(ProtocolRequest::Prepare { attempt, .. }) => {
                 Response::Vote(Vote::Prepared(attempt.began))
             }
+            Request::Data(DataRequest::Commit(_)) => Response::Record(None),
             Request::Directory(_) => Response::Routes(self.directory.iter().cloned().collect()),
             _ => {
                 self.servers.push(node.0);

@@ -14,7 +14,7 @@ use crate::{
 };
 
 // The numbers of variants, from the outside in.
-const COMMIT: [u8; 2] = [0, 0];
+pub(crate) const COMMIT: [u8; 2] = [0, 0];
 const READ: [u8; 2] = [0, 3];
 const NOW: [u8; 1] = [0];
 const EXPECT_VALUE: [u8; 1] = [2];
@@ -34,9 +34,16 @@ const MORE: u64 = 0x8080_8080_8080_8080;
 /// As [`append`] of `call`, but with this `id`.
 #[inline]
 pub fn append_call(id: CallId, call: &Call, bytes: &mut Vec<u8>) {
+    append_id(id, bytes);
+    append_request(&call.request, bytes);
+    append_end_of_call(call.forward, call.waited_millis, bytes);
+}
+
+/// As [`append`] of a request.
+#[inline]
+pub(crate) fn append_request(request: &Request, bytes: &mut Vec<u8>) {
     let mut out = Writer(bytes);
-    out.number(id.0);
-    match &call.request {
+    match request {
         Request::Data(DataRequest::Read { key, when: When::Now }) => {
             out.tags(READ).string(key).tags(NOW);
         }
@@ -55,12 +62,18 @@ pub fn append_call(id: CallId, call: &Call, bytes: &mut Vec<u8>) {
         }
         other => append(other, out.0),
     }
-    match call.forward {
+}
+
+/// As [`append`] of the fields of a call that follow its request.
+#[inline]
+pub(crate) fn append_end_of_call(forward: Forward, waited_millis: u16, bytes: &mut Vec<u8>) {
+    let mut out = Writer(bytes);
+    match forward {
         Forward::No => _ = out.tags(FORWARD_NO),
         Forward::Try(guess) => _ = out.tags(FORWARD_TRY).number(guess.0.into()),
         other => append(&other, out.0),
     }
-    out.number(call.waited_millis.into());
+    out.number(waited_millis.into());
 }
 
 /// As [`append`] of a reply's result, if that is `response`.
@@ -177,9 +190,10 @@ impl Writer<'_> {
         let word = word & 0x0000_3fff_0000_3fff | (word & 0x0fff_c000_0fff_c000) << 2;
         let word = word & 0x007f_007f_007f_007f | (word & 0x3f80_3f80_3f80_3f80) << 1;
         let end = self.0.len() + length;
-        self.tags((word | MORE).to_le_bytes()).tags([(number >> 56) as u8 | 0x80, 1]);
+        let more = (u128::from(MORE) | 0x80 << 64) & ((1 << (8 * length - 1)) - 1);
+        let ninth_and_tenth = (number >> 56) & 0x7f | (number >> 63) << 8;
+        self.tags((u128::from(word) | u128::from(ninth_and_tenth) << 64 | more).to_le_bytes());
         self.0.truncate(end);
-        self.0[end - 1] &= 0x7f;
         self
     }
 

@@ -34,6 +34,7 @@ impl Expectation {
 }
 
 impl Session {
+    #[inline]
     pub(super) fn must_check_history(&self, request: &Request) -> bool {
         let Some(expected) = &self.0.expected else { return false };
         let is_known =

@@ -6,7 +6,7 @@ use futures::{FutureExt, future::join_all};
 use parking_lot::Mutex;
 use tally_client::*;
 use tally_ledger::keys;
-use tally_types::{Call, CallId, DataRequest, Head, Position, Reply, Response, Row, Value};
+use tally_types::{CallId, DataRequest, Head, PackedCalls, Position, Reply, Response, Row, Value};
 use tokio::time::{Instant, sleep};
 
 use crate::nodes::{Nodes, route};
@@ -21,7 +21,8 @@ struct Wire {
 struct Direct(Nodes, Inbox, Arc<Mutex<Wire>>);
 
 impl Transport for Direct {
-    fn send(&mut self, node: NodeId, calls: Vec<Call>) {
+    fn send(&mut self, node: NodeId, calls: PackedCalls) {
+        let calls = calls.unpack().unwrap();
         let mut wire = self.2.lock();
         wire.messages.push(calls.len());
         if !wire.cut {
@@ -142,7 +143,8 @@ fn large_row() -> Response {
 }
 
 impl Transport for Large {
-    fn send(&mut self, node: NodeId, calls: Vec<Call>) {
+    fn send(&mut self, node: NodeId, calls: PackedCalls) {
+        let calls = calls.unpack().unwrap();
         let mut replies = self.0.answer(node, calls);
         let rows = replies.iter_mut().filter(|it| matches!(it.result, Ok(Response::Row { .. })));
         rows.for_each(|reply| reply.result = Ok(large_row()));
@@ -183,7 +185,8 @@ async fn a_try_that_was_lost_on_a_blank_cluster_keeps_its_call_in_doubt() {
     struct Blank(Inbox, History, Instant);
 
     impl Transport for Blank {
-        fn send(&mut self, node: NodeId, calls: Vec<Call>) {
+        fn send(&mut self, node: NodeId, calls: PackedCalls) {
+            let calls = calls.unpack().unwrap();
             for call in calls {
                 let result = match call.request {
                     Request::Range(RangeRequest::Beginning(_)) => {

@@ -1,5 +1,5 @@
 use tally_security::{Authority, Subject};
-use tally_types::{Call, CallId, Request};
+use tally_types::{Call, CallId, PackedCalls, Request};
 use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpStream},
@@ -54,7 +54,9 @@ impl TestNode {
     /// Sends numbered calls over a connection of their own, and waits for the far end to close it.
     async fn call(&self, to: &Self, ids: &[u64]) -> io::Result<()> {
         let (mut incoming, outgoing) = self.peers.dial(to.seed.id, Purpose::Calls).await?;
-        let calls = ids.iter().map(|&id| Sent::now(vec![Call::new(CallId(id), Request::Ping)]));
+        let calls = ids
+            .iter()
+            .map(|&id| Sent::now(PackedCalls::from(Call::new(CallId(id), Request::Ping))));
         outgoing.send_all(stream::iter(calls.collect::<Vec<_>>())).await?;
         incoming.next::<()>().await.unwrap_err();
         Ok(())
@@ -93,7 +95,7 @@ async fn a_decommissioned_node_is_cut_off_and_told_why_until_it_is_recommissione
     let (mut incoming, outgoing) = leaver.peers.dial(member.seed.id, Purpose::Calls).await.unwrap();
     member.peers.refuse(Denylist { version: (1, 1), nodes: vec![leaver.seed.id] });
 
-    let call = Sent::now(vec![Call::new(CallId(1), Request::Ping)]);
+    let call = Sent::now(PackedCalls::from(Call::new(CallId(1), Request::Ping)));
     outgoing.send_all(stream::iter([call])).await.unwrap();
     incoming.next::<()>().await.unwrap_err();
     for refused in [leaver.call(&member, &[2]).await, member.call(&leaver, &[3]).await] {
@@ -175,7 +177,7 @@ async fn the_wrong_cluster_or_node_is_refused_at_both_ends() {
     // One that carries on regardless.
     let mut socket = TcpStream::connect(&east.seed.address).await.unwrap();
     let mut bytes = west.peers.hello(Purpose::Calls).encode(tally_types::FORMATS.oldest);
-    codec::append(&vec![Call::new(CallId(2), Request::Ping)], &mut bytes).unwrap();
+    codec::append(&PackedCalls::from(Call::new(CallId(2), Request::Ping)), &mut bytes).unwrap();
     socket.write_all(&bytes).await.unwrap();
     let _ = tokio::io::copy(&mut socket, &mut tokio::io::sink()).await;
     assert!(east.received().is_empty());
@@ -221,7 +223,7 @@ async fn a_connection_to_a_silent_process_ends_once_another_has_its_id() {
     while replacement.call(&seed, &[1]).await.is_err() {
         tokio::time::sleep(REDIAL_PAUSE).await;
     }
-    let ping = Sent::now(vec![Call::new(CallId(2), Request::Ping)]);
+    let ping = Sent::now(PackedCalls::from(Call::new(CallId(2), Request::Ping)));
     let error = outgoing.send_all(stream::iter([ping])).await.unwrap_err();
     assert_eq!(error.to_string(), "another process has taken its id");
 }
@@ -233,7 +235,7 @@ async fn clusters_of_one_name_refuse_each_other_even_on_a_connection_from_before
     old.peers.join(Some(ClusterId(1)));
     let (_incoming, outgoing) = new.peers.dial(NodeId(1), Purpose::Calls).await.unwrap();
     new.peers.join(Some(ClusterId(2)));
-    let ping = Sent::now(vec![Call::new(CallId(1), Request::Ping)]);
+    let ping = Sent::now(PackedCalls::from(Call::new(CallId(1), Request::Ping)));
     outgoing.send_all(stream::iter([ping])).await.unwrap_err();
     let refusal = new.call(&old, &[2]).await.unwrap_err().to_string();
     assert!(refusal.starts_with("it belongs to another cluster"), "{refusal}");

@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use anyhow::ensure;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use smallvec::SmallVec;
 use tally_ledger::{AccountId, Leg, Transfer};
 
 use super::{
@@ -267,6 +268,10 @@ impl Generator {
             _ => Population::anyone,
         };
         let Sampler { population, rng, .. } = &mut self.sampler;
+        if self.mix.accounts_per_read == 1 {
+            let only = draw(population, rng);
+            return Action::Read(SmallVec::from_buf_and_len([only; 2], 1), Moment::Now);
+        }
         let accounts = (0..self.mix.accounts_per_read).map(|_| draw(population, rng));
         Action::Read(accounts.collect(), Moment::Now)
     }

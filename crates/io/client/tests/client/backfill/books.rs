@@ -199,7 +199,8 @@ impl Books {
 struct Link(usize, Shared, Inbox);
 
 impl Transport for Link {
-    fn send(&mut self, to: NodeId, calls: Vec<Call>) {
+    fn send(&mut self, to: NodeId, calls: PackedCalls) {
+        let calls = calls.unpack().unwrap();
         let count = |is_counted: fn(&DataRequest) -> bool| {
             calls
                 .iter()
