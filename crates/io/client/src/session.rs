@@ -325,6 +325,13 @@ impl Client {
         Self::over(self.cluster.clone().changed(|it| it.lane = lane))
     }
 
+    /// A clone whose requests are routed by a task of their own on the current runtime, and carried by `transport`. The
+    /// pool's limits, gates and caches stay shared. This is for a node's gateway.
+    pub fn on_new_task<T: Transport>(&self, transport: impl FnOnce(Inbox) -> T) -> Self {
+        let lane = Arc::new(self.cluster.0.lane.on_new_task(transport));
+        Self::over(self.cluster.clone().changed(|it| it.lane = lane))
+    }
+
     /// A clone that has the connections and the routes of `other`.
     pub(crate) fn in_pool_of(&self, other: Self) -> Self {
         Self::over(self.cluster.clone().changed(|it| it.lane = other.cluster.0.lane.clone()))

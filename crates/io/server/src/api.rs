@@ -29,7 +29,10 @@ use tally_client::{Backfill, Client, Error, ImportGate, Mediator};
 use tally_types::Overload;
 use tokio_util::sync::CancellationToken;
 
-pub use self::{ledger::MAX_BATCH, stream::Window};
+pub use self::{
+    ledger::MAX_BATCH,
+    stream::{Window, take_plain_read},
+};
 use self::{
     metered::{Metered, ReadBudget},
     windows::Windows,

@@ -45,10 +45,25 @@ pub fn start(
         credentials: None,
         on_overload: || overloads::count(Overload::GatewayRequests),
     };
-    Client::start(settings, |gateway| Links {
-        link: Link { me, peers, sessions, gateway },
-        queues: Map::default(),
-    })
+    Client::start(settings, links(me, peers, sessions))
+}
+
+/// The same `gateway`, with a task and connections of its own on the current runtime.
+pub fn start_task(
+    gateway: &Client,
+    me: NodeId,
+    peers: Arc<Peers>,
+    sessions: Arc<Sessions>,
+) -> Client {
+    gateway.on_new_task(links(me, peers, sessions))
+}
+
+fn links(
+    me: NodeId,
+    peers: Arc<Peers>,
+    sessions: Arc<Sessions>,
+) -> impl FnOnce(tally_client::Inbox) -> Links {
+    move |gateway| Links { link: Link { me, peers, sessions, gateway }, queues: Map::default() }
 }
 
 struct Links {

@@ -30,12 +30,14 @@ use crate::{
     proto::{
         actions_server::*, cluster_server::*, keys_server::*, ledger_server::*, tokens_server::*, *,
     },
+    stream_threads::StreamThreads,
 };
 
 pub async fn router(
     api: Arc<Api>,
     config: &Config,
     routing: Routing,
+    threads: StreamThreads,
     backups: Backups,
 ) -> anyhow::Result<impl Site + use<>> {
     let (reporter, health) = tonic_health::server::health_reporter();
@@ -46,7 +48,7 @@ pub async fn router(
             .register_encoded_file_descriptor_set(DESCRIPTORS)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
-    let streams = stream::LedgerStream { api: api.clone(), stop: routing.stop.clone() };
+    let streams = stream::LedgerStream { api: api.clone(), threads, stop: routing.stop.clone() };
     let standard = Routes::default()
         .add_service(health)
         .add_service(reflection().build_v1()?.max_decoding_message_size(SMALL_BODY))

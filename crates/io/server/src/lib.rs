@@ -97,6 +97,7 @@ mod slots;
 mod slow_log;
 mod sql;
 mod store;
+mod stream_threads;
 mod transit;
 mod unsent;
 mod upgrade;

@@ -28,8 +28,8 @@ use crate::{
     process,
 };
 
-const PACKED_THREADS: [&str; 5] =
-    ["tally-node", "tally-frames", "tally-sessions", "tally-calls", "tally-log"];
+const PACKED_THREADS: [&str; 6] =
+    ["tally-node", "tally-frames", "tally-sessions", "tally-streams", "tally-calls", "tally-log"];
 /// They are packed if they take this many cores. They then need about a third less.
 const LIGHT_LOAD: Range<f64> = 0.15..0.95;
 /// They go only to a core of which other work takes less than this share.

@@ -86,7 +86,8 @@ pub struct Peers {
     sessions: Arc<Sessions>,
     /// Frames have threads of their own, so that no load of calls can starve them.
     frame_runtime: Handle,
-    call_runtime: Handle,
+    /// Picks the thread that serves another node's gateway.
+    call_runtime: Box<dyn Fn() -> Handle + Send + Sync>,
     faults: Arc<RwLock<NetworkFaults>>,
     book: RwLock<AddressBook>,
     carriers: Mutex<Map<NodeId, Carrier>>,
@@ -109,7 +110,7 @@ impl Peers {
         inbox: Arc<Inbox>,
         sessions: Arc<Sessions>,
         frame_runtime: Handle,
-        call_runtime: Handle,
+        call_runtime: impl Fn() -> Handle + Send + Sync + 'static,
     ) -> Arc<Self> {
         Arc::new(Self {
             cluster: config.cluster.clone(),
@@ -124,7 +125,7 @@ impl Peers {
             inbox,
             sessions,
             frame_runtime,
-            call_runtime,
+            call_runtime: Box::new(call_runtime),
             faults: Arc::new(RwLock::new(config.faults.network.clone())),
             book: RwLock::new(AddressBook::new(&config.seeds)),
             carriers: Mutex::default(),

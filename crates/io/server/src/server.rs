@@ -41,6 +41,7 @@ use crate::{
     session_threads::SessionThreads,
     sessions::Sessions,
     store::DiskHealth,
+    stream_threads::{self, StreamThreads},
     transit::Transit,
     unsent::AnswerBudget,
     upgrade::Upgrade,
@@ -70,9 +71,12 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     let frames = process::runtime("frames", 1)?;
     let calls = process::runtime("calls", (cores / 2).clamp(2, 16))?;
     let session_threads = SessionThreads::start(cores)?;
+    let stream_threads = stream_threads::start(cores)?;
+    let threads =
+        (session_threads.clone(), stream_threads.iter().map(|it| it.handle().clone()).collect());
     calls.block_on(async {
         let server = Server::listen(&config, frames.handle().clone())?;
-        if let Err(error) = server.serve(config, dir, boot_token, session_threads.clone()).await {
+        if let Err(error) = server.serve(config, dir, boot_token, threads).await {
             tracing::error!("stopping: {error:#}");
             process::exit(1);
         }
@@ -120,12 +124,13 @@ impl Server {
         config: Config,
         dir: Arc<DataDir>,
         boot_token: Option<TokenFile>,
-        session_threads: Arc<SessionThreads>,
+        (session_threads, stream_runtimes): (Arc<SessionThreads>, Vec<Handle>),
     ) -> anyhow::Result<()> {
         let inbox = Arc::new(Inbox::with_room_for(config.inbox_weight()));
         let budgets = config.budgets();
         let sessions = Sessions::new(inbox.clone(), budgets.gateways.clone());
-        let (frames, calls) = (self.frame_runtime.clone(), Handle::current());
+        let (frames, threads) = (self.frame_runtime.clone(), session_threads.clone());
+        let calls = move || threads.next().clone();
         let peers = Peers::new(
             &config,
             self.identity.clone(),
@@ -202,7 +207,11 @@ impl Server {
             upgrade.clone(),
             stop.clone(),
         );
-        let site = grpc::router(api.clone(), &config, routing, backups).await?;
+        let streams = StreamThreads::new(stream_runtimes, || {
+            let timed = gateway.with_timeout(config.request_timeout);
+            gateway::start_task(&timed, NodeId(config.id), peers.clone(), sessions.clone())
+        });
+        let site = grpc::router(api.clone(), &config, routing, streams, backups).await?;
         let grpc = self.grpc.serve(site, gate, stop.clone());
         let mut ports = tokio::spawn(futures::future::join(http, grpc));
 

@@ -1,9 +1,10 @@
-//! The threads for routing clients' connections, and the moving of a connection to one of them.
+//! The threads for the sessions of routing clients and of other nodes' gateways, and the moving of a client's connection to one.
 //!
 //! A session's work comes in batches, and passes through three tasks. On a runtime with several threads,
 //! each of those steps wakes another thread, which costs as much as the work. So a connection that opens
 //! a session moves, with its socket and all its tasks, to a runtime that has a single thread. Other
-//! connections stay on the pool, since each may have more single requests than one thread could serve.
+//! connections stay on the pool, since each may have more single requests than one thread could serve, unless
+//! they open a [stream](crate::stream_threads).
 
 use std::{
     future::poll_fn,
@@ -40,13 +41,14 @@ impl SessionThreads {
         Ok(Arc::new(Self { runtimes: runtimes.collect::<Result<_, _>>()?, connections: 0.into() }))
     }
 
+    /// The next thread in turn.
+    pub fn next(&self) -> &Handle {
+        self.runtimes[self.connections.fetch_add(1, Relaxed) % self.runtimes.len()].handle()
+    }
+
     /// Moves a connection to the next thread in turn, unless it has moved already.
     pub fn adopt(&self, connection: &ConnectionRuntime) -> Handle {
-        let runtime = connection.0.get_or_init(|| {
-            let place = self.connections.fetch_add(1, Relaxed) % self.runtimes.len();
-            self.runtimes[place].handle().clone()
-        });
-        runtime.clone()
+        connection.move_to(|| self.next()).clone()
     }
 }
 
@@ -55,6 +57,11 @@ impl SessionThreads {
 pub struct ConnectionRuntime(Arc<OnceLock<Handle>>);
 
 impl ConnectionRuntime {
+    /// Moves the connection to the `chosen` runtime, unless it has moved already. Returns the one that it is on.
+    pub fn move_to<'a>(&self, chosen: impl FnOnce() -> &'a Handle) -> &Handle {
+        self.0.get_or_init(|| chosen().clone())
+    }
+
     /// Spawns one of the connection's tasks. If the connection moves, the task follows when it next runs.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         let (moved_to, mut task) = (self.0.clone(), Some(Box::pin(task)));

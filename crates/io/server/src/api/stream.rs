@@ -7,6 +7,8 @@
 //! sending. So the window bounds both the work under way and the answers that a client leaves
 //! unread. The answers of tasks can be large, so they wait encoded, and are charged to the connection.
 
+mod plain_reads;
+
 use std::{
     mem,
     sync::Arc,
@@ -16,8 +18,9 @@ use std::{
 use tally_client::{AccountId, AsOf, Error, Expected, When};
 use tally_security::Permission;
 use tally_types::{Denial, Overload, limits::transaction_weight};
-use tokio::{runtime::Handle, sync::mpsc};
+use tokio::sync::mpsc;
 
+pub use self::plain_reads::take_plain_read;
 use super::{
     Api, DEFAULT_PAGE, Result,
     accounts::resolve_cached,
@@ -29,6 +32,7 @@ use crate::{
     proto::{stream_answer::Reply, stream_request::Call, *},
     request_context::RequestContext,
     slow_log::SlowRequests,
+    stream_threads::StreamThread,
     unsent::{Charge, Reader},
 };
 
@@ -38,6 +42,8 @@ const MAX_PAGE_WEIGHT: usize = 1 << 15;
 const UNKNOWN_WEIGHT: usize = 64;
 /// A message of answers ends at about this size. An answer that is larger has a message to itself.
 const ANSWER_BYTES: usize = 1 << 20;
+/// It begins with no more room than this.
+const USUAL_ANSWER_BYTES: usize = 8 << 10;
 
 /// The windows of streams, for a gateway that takes this weight from everybody. On a large node one
 /// stream can carry 30,000 requests a second while a range fails over.
@@ -62,7 +68,11 @@ pub struct Window {
     finished: mpsc::UnboundedReceiver<Finished>,
     /// The answer that did not fit in the last message.
     left_over: Option<Finished>,
-    runtime: Handle,
+    thread: Arc<StreamThread>,
+    /// Whether the caller's role allows a read of an account.
+    may_read: bool,
+    /// The size of the last message of answers.
+    last_bytes: usize,
 }
 
 /// The right and the duty to answer one request.
@@ -129,7 +139,7 @@ impl Drop for Window {
         }
         let mut finished = mem::replace(&mut self.finished, mpsc::unbounded_channel().1);
         let api = self.api.clone();
-        self.runtime.spawn(async move {
+        self.thread.pool.spawn(async move {
             while let Some(Finished { answer, .. }) = finished.recv().await {
                 let (operation, start, error) = match answer {
                     Answer::Receipt(start, receipt) => ("create_transfer", start, receipt.err()),
@@ -143,12 +153,23 @@ impl Drop for Window {
 }
 
 impl Window {
-    pub fn new(api: Arc<Api>, caller: Caller, reader: Arc<Reader>) -> Self {
+    pub fn new(
+        api: Arc<Api>,
+        caller: Caller,
+        reader: Arc<Reader>,
+        thread: Arc<StreamThread>,
+    ) -> Self {
         let (sender, finished) = mpsc::unbounded_channel();
         Self {
             weight: api.streams.open(),
             slow: Arc::new((api.slow.clone(), RequestContext::current())),
-            gateway: api.gateway.clone().confined_to(caller.tenant).expecting(history::expected()),
+            may_read: caller.role.may(rules::of_stream_call(&Call::GetAccount(Default::default()))),
+            last_bytes: 0,
+            gateway: thread
+                .gateway
+                .clone()
+                .confined_to(caller.tenant)
+                .expecting(history::expected()),
             api,
             caller,
             expected: history::expected(),
@@ -156,7 +177,7 @@ impl Window {
             sender,
             finished,
             left_over: None,
-            runtime: Handle::current(),
+            thread,
         }
     }
 
@@ -222,12 +243,21 @@ impl Window {
                 let (api, caller) = (self.api.clone(), self.caller.clone());
                 let is_read = rules::of_stream_call(&call) == Permission::Read;
                 let (reader, expected) = (self.reader.clone(), self.expected.clone());
-                tokio::spawn(async move {
+                self.thread.pool.spawn(async move {
                     let reply = confining(caller.tenant, run(&api, &caller, call));
                     let reply = history::expecting(expected, reply).await;
                     ticket.answer_encoded(reply, is_read, &reader);
                 });
             }
+        }
+    }
+
+    /// As [`Self::start`], for a strong read of an account with no details.
+    pub fn start_read(&mut self, tag: u64, account: u64, now: Instant) {
+        let ticket = self.ticket(tag, 1);
+        match self.may_read {
+            true => self.get_account(account, ticket, now),
+            false => ticket.refuse(Denial::Forbidden.into()),
         }
     }
 
@@ -248,7 +278,7 @@ impl Window {
             None => self.finished.recv().await,
             left_over => left_over,
         };
-        let mut message = Vec::new();
+        let mut message = Vec::with_capacity(self.last_bytes.min(USUAL_ANSWER_BYTES));
         let (now, mut answered, mut counts) = (Instant::now(), 0, self.api.metrics.batch());
         while let Some(Finished { tag, weight, answer }) = next.take() {
             if let Answer::Encoded(encoded, _) = &answer
@@ -268,6 +298,10 @@ impl Window {
                     let reply = receipt.map(|it| Reply::Receipt(Receipt::new("committed", it)));
                     conclude("create_transfer", start, reply.map_err(Problem::from));
                 }
+                Answer::Account(start, _, Ok(AsOf { timestamp, value: Some(ref account) })) => {
+                    counts.count("get_account", now - start, None);
+                    plain_reads::append_answer(tag, account, timestamp, &mut message);
+                }
                 Answer::Account(start, id, read) => {
                     let found = read.map_err(Problem::from).and_then(|it| Account::found(id, it));
                     conclude("get_account", start, found.map(Reply::Account));
@@ -280,6 +314,7 @@ impl Window {
             }
         }
         self.weight.remove(answered);
+        self.last_bytes = message.len();
         message
     }
 

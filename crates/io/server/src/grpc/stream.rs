@@ -37,10 +37,12 @@ use tonic::{
 use super::census;
 use crate::{
     access::{Caller, Grant},
-    api::{Api, Window},
+    api::{Api, Window, take_plain_read},
     body::SMALL_BODY,
+    connections::Connection,
     proto::{Problem, StreamRequest, StreamRequests},
     slots::{Slot, Slots},
+    stream_threads::StreamThreads,
 };
 
 pub const PATH: &str = "/tallydb.v1.LedgerStream/Exchange";
@@ -63,6 +65,7 @@ type Answers = BoxStream<'static, Result<Encoded, Status>>;
 #[derive(Clone)]
 pub struct LedgerStream {
     pub api: Arc<Api>,
+    pub threads: StreamThreads,
     /// Has every stream finish what it has started, and end.
     pub stop: CancellationToken,
 }
@@ -90,7 +93,9 @@ impl LedgerStream {
         let (headers, mut extensions, messages) = request.into_parts();
         let heartbeat_interval = headers.get(HEARTBEAT_HEADER).map(parse_interval).transpose()?;
         let reader = extensions.remove().expect("the port adds it");
-        let window = Window::new(self.api.clone(), Caller::of(&extensions), reader);
+        let connection = extensions.get::<Arc<Connection>>().expect("the port adds it");
+        let thread = self.threads.adopt(&connection.runtime);
+        let window = Window::new(self.api.clone(), Caller::of(&extensions), reader, thread);
         let (grant, stop) = (extensions.remove::<Grant>(), self.stop.clone());
         let slot = OPEN_STREAMS.take(grant.as_ref().map(|grant| grant.holder.name.clone()));
         let slot = slot.ok_or_else(|| Problem::overloaded(Overload::OpenStreams))?;
@@ -187,11 +192,17 @@ impl Exchange {
         let now = Instant::now();
         let mut decoded = StreamRequests::default();
         for _ in 0..REQUESTS_PER_TURN {
-            match self.unstarted.next(&mut decoded) {
-                Ok(Some(Ok(request))) => self.window.start(request, now),
-                Ok(Some(Err((tag, problem)))) => self.window.refuse(tag, problem),
-                Ok(None) => return,
-                Err(error) => return self.ending = Some(Err(Status::internal(error.to_string()))),
+            if let Some((tag, account)) = take_plain_read(&mut self.unstarted.0) {
+                self.window.start_read(tag, account, now);
+            } else {
+                match self.unstarted.next(&mut decoded) {
+                    Ok(Some(Ok(request))) => self.window.start(request, now),
+                    Ok(Some(Err((tag, problem)))) => self.window.refuse(tag, problem),
+                    Ok(None) => return,
+                    Err(error) => {
+                        return self.ending = Some(Err(Status::internal(error.to_string())));
+                    }
+                }
             }
             if !self.window.has_room() {
                 return;

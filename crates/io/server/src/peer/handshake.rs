@@ -209,7 +209,7 @@ impl Peers {
             }
             Purpose::Calls => {
                 let sessions = self.sessions.clone();
-                self.call_runtime.spawn(serve_gateway(path, socket, sessions)).await?
+                (self.call_runtime)().spawn(serve_gateway(path, socket, sessions)).await?
             }
         }
     }

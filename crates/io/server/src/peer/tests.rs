@@ -45,7 +45,7 @@ impl TestNode {
             inbox,
             sessions,
             Handle::current(),
-            Handle::current(),
+            Handle::current,
         );
         tokio::spawn(peers.clone().listen(listener));
         Self { peers, seed: Seed { id: NodeId(id), address: config.peer_listen.to_string() } }
