@@ -112,7 +112,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 **Many nodes**
 
 - [placement.md](placement.md): splitting and balancing that comes to rest
-- [holding-still.md](holding-still.md): why leases and replicas move on shared hosts, and what would stop that
+- [holding-still.md](holding-still.md): why leases and replicas moved on shared hosts, what stops that, and how ranges leave a disk that fills
 - [cells-or-random.md](cells-or-random.md): which nodes share a range
 - [routing.md](routing.md): finding the leaseholder without a storm
 - [packets.md](packets.md): relays and pacing

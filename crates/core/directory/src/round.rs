@@ -110,7 +110,8 @@ impl PlacementRound {
             pending: self.pending.get(&entry.descriptor().id),
             freedom: self.freedom(entry),
             age: self.now - entry.split_at,
-            displaced: entry.displaced.zip(entry.lease_moved_at.map(|at| self.now - at)),
+            lease_age: entry.lease_moved_at.map_or(Duration::MAX, |at| self.now - at),
+            displaced: entry.displaced,
         }
     }
 

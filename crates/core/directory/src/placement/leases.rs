@@ -1,9 +1,11 @@
 //! The rules that transfer leases: to more suitable nodes, and among equally suitable ones for balance.
 //!
-//! A hot key needs no rule of its own. Its range goes to the node that has least else to do, and
-//! is then too heavy to be worth moving, so everything else leaves that node instead.
+//! A key that is a whole node's work is the dearest to move. So it stays where it is, unless a larger node can
+//! have it, and everything else leaves that node instead.
 
 use std::time::Duration;
+
+use tally_types::Suitability;
 
 use super::{
     Cause, ChangeKind, Freedom, NodeState, bounds,
@@ -20,6 +22,8 @@ const LEASES_PER_TRANSFER: usize = 3;
 /// The first factor applies while the node's leases are being moved anyway, and the second
 /// otherwise.
 const LAST_RESORT: [f64; 2] = [0.8, 1.3];
+/// A [heavy](Projection::is_heavy) lease stays this long on a node, even if that seems slow.
+const SETTLING_TIME: Duration = Duration::from_secs(15);
 /// A lease goes back no sooner than this after it moved. By then a node that has died no longer looks fit.
 const RETURN_DELAY: Duration = Duration::from_millis(1500);
 
@@ -48,8 +52,14 @@ pub fn evacuate(cluster: &mut Projection) {
 }
 
 fn better_leaseholder(cluster: &Projection, range: RangeIndex) -> Option<NodeIndex> {
-    let (range, nodes) = (&cluster.ranges[range], &cluster.nodes);
+    let (is_heavy, range, nodes) =
+        (cluster.is_heavy(range), &cluster.ranges[range], &cluster.nodes);
     let present = nodes[range.leader.filter(|_| range.allows(Freedom::JustMoved))?].suitability;
+    // Taking such a lease may be what made the node slow, and would do the same to the next.
+    let is_settling_in = present == Suitability::Slow && range.view.lease_age < SETTLING_TIME;
+    if is_heavy && (is_settling_in || present == Suitability::Probation) {
+        return None;
+    }
     let is_better =
         |&to: &NodeIndex| nodes[to].state == NodeState::Fit && nodes[to].suitability < present;
     range.voters.iter().copied().filter(is_better).min_by(|&a, &b| {
@@ -74,9 +84,8 @@ fn can_relieve(cluster: &Projection, from: NodeIndex, to: NodeIndex) -> bool {
 pub fn send_back(cluster: &mut Projection) {
     for index in 0..cluster.ranges.len() {
         let range = &cluster.ranges[index];
-        let Some(((former, since), from)) = range.view.displaced.zip(range.leader) else {
-            continue;
-        };
+        let Some((former, from)) = range.view.displaced.zip(range.leader) else { continue };
+        let since = range.view.lease_age;
         let Some(to) = cluster.index(former).filter(|to| range.voters.contains(to)) else {
             continue;
         };
@@ -85,6 +94,7 @@ pub fn send_back(cluster: &mut Projection) {
         let gain = share(cluster, from).gain(share(cluster, to), range.load, 0.0);
         if range.taken
             || range.is_directory()
+            || cluster.is_heavy(index)
             || range.view.freedom == Freedom::Manual
             || target.suitability > source.suitability
             || gain <= 0.0
@@ -229,6 +239,8 @@ fn best_lease_transfer(
         return None;
     }
     let source = share(cluster, from);
+    let heavy = leases.iter().copied().filter(|&index| cluster.is_heavy(index));
+    let heaviest = heavy.max_by(|&a, &b| cluster.ranges[a].load.total_cmp(&cluster.ranges[b].load));
     let mut best = None;
     for &index in leases.iter().filter(|&&index| cluster.ranges[index].allows(Freedom::Free)) {
         let range = &cluster.ranges[index];
@@ -239,7 +251,8 @@ fn best_lease_transfer(
             // Once begun, go on for as long as there is a gain. Nodes left at the very edge of the
             // tolerance would be pushed over it by noise, again and again.
             let is_due = is_rebalancing || is_uneven(cluster, from, to, cluster.load_tolerance);
-            let is_good = is_leaving || gain > 0.0 && is_due;
+            let stays = heaviest == Some(index) && target.capacity <= source.capacity;
+            let is_good = is_leaving || gain > 0.0 && is_due && !stays;
             if is_good && best.is_none_or(|(highest, _)| gain > highest) {
                 best = Some((gain, (index, to)));
             }

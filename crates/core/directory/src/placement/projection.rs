@@ -18,6 +18,9 @@ pub const VOTERS: usize = 5;
 const IDLE_RATE: f64 = 50.0;
 /// The tolerance is at least this many standard deviations of one second's count at a node.
 const NOISE: f64 = 3.0;
+/// The tolerance for load widens by this many times the fraction of nodes that are slow or on probation. Each
+/// of them will want leases back, and others will take its place, so a finer balance would not last.
+const UNREST_WEIGHT: f64 = 2.0;
 /// [`Projection::byte_allowance`], as a fraction of the smallest disk.
 const DISK_ALLOWANCE: f64 = 0.1;
 
@@ -118,7 +121,7 @@ pub struct Projection<'a> {
     /// The load that each core of the most suitable nodes would have,
     /// apart from that of keys too hot for any one node.
     pub fair_per_core: f64,
-    /// The policy's tolerance, widened while the cluster's load is light, or changing.
+    /// The policy's tolerance, widened while the cluster's load is light or changing, or nodes are slow.
     pub load_tolerance: f64,
     /// Bytes that each cell is counted as having besides its own, so that a gap which is small beside the
     /// disks is within the tolerance.
@@ -139,6 +142,8 @@ impl<'a> Projection<'a> {
         let smooth: f64 = view.ranges.iter().map(|range| range.usage.smooth).sum();
         // A count of random arrivals is uncertain by its square root, which matters if it is small.
         let noise = NOISE * (smooth * view.nodes.len() as f64).sqrt() / (smooth + idle);
+        let shunned = view.nodes.iter().filter(|node| is_shunned(node.suitability)).count();
+        let unrest = UNREST_WEIGHT * shunned as f64 / view.nodes.len().max(1) as f64;
         let disks = view.nodes.iter().filter_map(|node| Some(node.room?.capacity));
         let smallest_disk = disks.min().filter(|_| !view.is_redealing).unwrap_or(0);
         let mut cluster = Self {
@@ -150,7 +155,9 @@ impl<'a> Projection<'a> {
             roomiest: [Disk::new(None); VOTERS],
             total_rate: latest.max(smooth),
             fair_per_core: 0.0,
-            load_tolerance: policy.tolerance.max(noise) + (latest - smooth).abs() / (smooth + idle),
+            load_tolerance: policy.tolerance.max(noise)
+                + unrest
+                + (latest - smooth).abs() / (smooth + idle),
             byte_allowance: smallest_disk as f64 * DISK_ALLOWANCE,
             light_mean: (noise > policy.tolerance).then(|| smooth / view.ranges.len() as f64),
             moves_per_node: policy.moves_per_node,
@@ -185,6 +192,14 @@ impl<'a> Projection<'a> {
     /// How far a node's load is above its fair share, as a fraction of that.
     pub fn excess(&self, node: NodeIndex) -> f64 {
         self.nodes[node].load / self.nodes[node].cores / self.fair_per_core - 1.0
+    }
+
+    /// Whether a range has a key that is about a whole node's work. All its callers wait when it moves, and
+    /// its new leaseholder inherits their intents.
+    pub fn is_heavy(&self, range: RangeIndex) -> bool {
+        let range = &self.ranges[range];
+        let cores = range.leader.map_or(f64::INFINITY, |leader| self.nodes[leader].cores);
+        range.view.hot_key.is_some() && range.load > self.fair_per_core * cores
     }
 
     /// A range's load, as far as that is known well enough to copy data for it. Under light load, a range
@@ -459,6 +474,11 @@ impl<'a> Projection<'a> {
             self.nodes[node].is_tight = self.nodes[node].disk.is_tight_beside(self.roomiest[zone]);
         }
     }
+}
+
+/// Whether a node is kept from leases for the time being.
+fn is_shunned(suitability: Suitability) -> bool {
+    matches!(suitability, Suitability::Slow | Suitability::Probation)
 }
 
 fn nodes(view: &View) -> Vec<Node> {

@@ -75,8 +75,10 @@ pub struct RangeView<'a> {
     pub freedom: Freedom,
     /// The time since the range last split.
     pub age: Duration,
-    /// The node that lost the lease or gave it up unasked, and the time since the lease last moved.
-    pub displaced: Option<(NodeId, Duration)>,
+    /// The time since the lease last moved.
+    pub lease_age: Duration,
+    /// The node that lately lost the lease, or gave it up unasked.
+    pub displaced: Option<NodeId>,
 }
 
 /// What placement may do with a range, from least to most.

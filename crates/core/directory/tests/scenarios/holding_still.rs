@@ -1,13 +1,13 @@
 //! Placement makes no change that gains less than it costs.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use tally_directory::{Policy, placement::Cause};
 use tally_types::{DirectoryRequest, NodeId, Order, RangeId, Reshape};
 
 use crate::{
-    placement::{assert_even, busy, bytes, loads, settle, standard_mix},
-    toy::{KEYS, Toy, at, seconds},
+    placement::{MERCHANT, assert_even, busy, bytes, loads, settle, standard_mix},
+    toy::{Heat, KEYS, Toy, at, seconds},
 };
 
 const DISK: Option<u64> = Some(1 << 40);
@@ -61,6 +61,59 @@ fn history_that_grows_unevenly_on_forty_nodes_moves_next_to_nothing_while_the_di
         let ranges = toy.ranges.iter().count();
         assert!(toy.causes.len() <= ranges / 50, "of {ranges} ranges: {:?}", toy.causes);
     }
+}
+
+/// Forty nodes that time each other, with a merchant that has four nodes' share of the load.
+fn with_merchant() -> Toy {
+    let mut toy = busy(40, 5);
+    toy.nodes.values_mut().for_each(|node| (node.disk, node.stalls) = (DISK, Some(Duration::ZERO)));
+    toy.traffic.heats.push(Heat(MERCHANT..MERCHANT + 1, 80_000.0));
+    toy.traffic.jitter = 0.15;
+    toy.run(seconds(120));
+    toy.causes.clear();
+    toy
+}
+
+#[test]
+fn nodes_that_are_slow_in_turn_lose_their_leases_and_few_others_move() {
+    let mut toy = with_merchant();
+    for turn in 0..60 {
+        let slow = turn * 17 % 40 + 1;
+        toy.node(slow).stalls = Some(seconds(1));
+        toy.run(seconds(5));
+        toy.node(slow).stalls = Some(Duration::ZERO);
+    }
+    let [forced, chosen] =
+        [Cause::LeaseForSuitability, Cause::LeaseForLoad].map(|it| count(&toy, it));
+    assert!(chosen < forced * 3 / 4, "{chosen} leases for load, and {forced} from slow nodes");
+    assert_eq!(count(&toy, Cause::MoveForLoad), 0);
+
+    toy.run(seconds(300));
+    let mut loads = loads(&toy);
+    loads.remove(&toy.ranges.find(&at(MERCHANT)).leader());
+    assert_even(loads, 39);
+}
+
+/// Each node that takes the merchant's lease is held up by that for a while.
+#[test]
+fn a_merchants_lease_does_not_hop_from_node_to_node_but_leaves_one_that_stays_slow() {
+    let mut toy = with_merchant();
+    let holder = |toy: &Toy| toy.ranges.find(&at(MERCHANT)).leader();
+    let (mut holders, mut since) = (vec![holder(&toy)], toy.now);
+    for _ in 0..600 {
+        let now_at = holder(&toy);
+        if holders.last() != Some(&now_at) {
+            holders.push(now_at);
+            since = toy.now;
+        }
+        for (id, node) in &mut toy.nodes {
+            let is_held_up = *id == now_at && toy.now - since < seconds(4);
+            node.stalls = Some(seconds((is_held_up || *id == holders[0]).into()));
+        }
+        toy.run(seconds(1) / 10);
+    }
+    assert_eq!(holders.len(), 2, "{holders:?}");
+    assert_eq!(toy.ranges.led_by(holders[1]).count(), 1);
 }
 
 #[test]

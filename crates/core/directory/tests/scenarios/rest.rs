@@ -60,6 +60,7 @@ fn a_large_range_that_is_stuck_between_two_cells_does_not_chase_the_others_back_
                 pending: None,
                 freedom,
                 age: Duration::MAX,
+                lease_age: Duration::MAX,
                 displaced: None,
             }
         });

@@ -6,16 +6,16 @@ mod rows;
 mod traffic;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use tally_directory::{DirectoryLeader, Placed, Policy, Task, placement::Cause};
 use tally_types::{
-    DataRequest, DirectoryRequest, Failure, Health, Member, NodeId, Order, Position, RangeId,
-    RangeStatus, Regions, Rejection, Report, ReportResponse, Request, Reshape, Response, Room,
-    Setup, Timestamp, Uptime,
+    DataRequest, DirectoryRequest, Failure, Health, Member, NodeId, Order, PeerTiming, Position,
+    RangeId, RangeStatus, Regions, Rejection, Report, ReportResponse, Request, Reshape, Response,
+    Room, Setup, Timestamp, Uptime,
 };
 
 pub use ranges::{Range, Ranges};
@@ -39,6 +39,8 @@ pub struct Node {
     pub unheard: bool,
     /// The size of its disk, if it reports its room. A fiftieth is the reserve.
     pub disk: Option<u64>,
+    /// How long its peers have lately waited for it, if they time it.
+    pub stalls: Option<Duration>,
 }
 
 /// What becomes of the directory leader's writes.
@@ -161,8 +163,16 @@ impl Toy {
         let [peer, grpc, http] = ["peer", "grpc", "http"].map(|port| format!("node{id}:{port}"));
         let member = Member { id, zone, cores: 4, peer, grpc, http };
         let (broken_links, setup) = (Vec::new(), self.setup());
-        let node =
-            Node { member, up: true, fit: true, broken_links, setup, unheard: false, disk: None };
+        let node = Node {
+            member,
+            up: true,
+            fit: true,
+            broken_links,
+            setup,
+            unheard: false,
+            disk: None,
+            stalls: None,
+        };
         self.nodes.insert(id, node);
     }
 
@@ -345,6 +355,7 @@ impl Toy {
                 continue;
             }
             let room = self.shared_disk.or_else(|| self.room(*id));
+            let peers = node.stalls.map(|_| self.timings_of_peers(*id)).unwrap_or_default();
             let status = |range: &Range| {
                 let span = &range.route.descriptor.span;
                 let is_watched = self.now >= range.since + seconds(1);
@@ -366,6 +377,7 @@ impl Toy {
                     broken_links: node.broken_links.clone(),
                     setup: node.setup.clone(),
                     room,
+                    peers,
                     ..Health::default()
                 },
                 leases: self.ranges.led_by(*id).map(status).collect(),
@@ -381,6 +393,18 @@ impl Toy {
                 self.directory_leader.take_report(self.now, NOBODY, report, Default::default())
             });
         }
+    }
+
+    fn timings_of_peers(&self, node: NodeId) -> Vec<PeerTiming> {
+        let sets = self.ranges.iter().map(|range| &range.descriptor().voters);
+        let peers = BTreeSet::from_iter(sets.filter(|it| it.contains(&node)).flatten());
+        let timing = |&peer: &NodeId| PeerTiming {
+            peer,
+            round_trip: Some(Duration::from_millis(2)),
+            added_delay: Duration::ZERO,
+            stalls: self.nodes[&peer].stalls.unwrap_or_default(),
+        };
+        peers.into_iter().filter(|peer| **peer != node).map(timing).collect()
     }
 
     pub fn room(&self, node: NodeId) -> Option<Room> {
