@@ -14,7 +14,7 @@ mod recheck;
 mod records;
 mod round;
 
-use std::{sync::Arc, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use smallvec::SmallVec;
 use tally_types::{
@@ -92,6 +92,8 @@ struct OpenId {
     stamped: Option<Timestamp>,
     /// Most ids meet none.
     contention: Option<Box<Contention>>,
+    /// How much more it counts for than a plain transfer does. Copies of a plain transfer add nothing.
+    extra_weight: isize,
 }
 
 impl OpenId {
@@ -113,6 +115,24 @@ impl OpenId {
             None => usize::from(!self.is_claimed),
         };
         staged.max(copies.sum())
+    }
+
+    /// Whether it is claimed, or in recovery.
+    #[inline]
+    fn awaits_others(&self) -> bool {
+        self.is_claimed || self.round.as_ref().is_some_and(Round::is_recovery)
+    }
+
+    /// Whether it may not weigh what a plain transfer does.
+    #[inline]
+    fn is_uneven(&self) -> bool {
+        self.extra_weight != 0 || self.awaits_others()
+    }
+
+    /// Has it count for its [weight](Self::weight), in the sum of all `extra` weights too.
+    fn weigh(&mut self, extra: &mut isize) {
+        let own = self.weight().cast_signed() - 1;
+        *extra += own - mem::replace(&mut self.extra_weight, own);
     }
 }
 
@@ -146,9 +166,8 @@ fn prepare_to_open(
 #[derive(Debug, Default)]
 pub(crate) struct Coordinator {
     open: SlabMap<Key, OpenId>,
-    /// The open ids that may not weigh what a plain transfer does, and some that do by now. Claimed
-    /// ids need not be among them.
-    uneven: Set<SlabHandle>,
+    /// The sum of their extra weights.
+    extra_weight: isize,
     /// The open ids that are claimed.
     claimed: Set<SlabHandle>,
     recent: RecentRecords,
@@ -167,7 +186,7 @@ impl Coordinator {
             let handle = coordinator.open.insert(id.clone(), OpenId::default());
             let round = Round::recover(handle, *lock, staging.clone(), context);
             coordinator.open[handle].round = Some(round);
-            coordinator.uneven.insert(handle);
+            coordinator.open[handle].weigh(&mut coordinator.extra_weight);
         }
         coordinator.inherit_claims(context);
         coordinator
@@ -199,10 +218,25 @@ impl Coordinator {
         Some(transaction)
     }
 
-    /// The weight of the open ids. Only the few that are no plain transfers have to be visited.
+    /// The weight of the open ids.
     pub fn open_weight(&self) -> usize {
-        let uneven = self.uneven.union(&self.claimed).filter_map(|handle| self.open.get(*handle));
-        uneven.fold(self.open.len(), |sum, (_, open)| sum + open.weight() - 1)
+        self.open
+            .len()
+            .checked_add_signed(self.extra_weight)
+            .expect("no id weighs less than nothing")
+    }
+
+    /// Closes an id, and returns those who waited for it.
+    fn close(&mut self, handle: SlabHandle) -> SmallVec<[Waiting; 1]> {
+        let waiting = mem::take(&mut self.open[handle].waiting);
+        self.discard(handle);
+        waiting
+    }
+
+    #[inline]
+    fn discard(&mut self, handle: SlabHandle) {
+        self.extra_weight -= self.open[handle].extra_weight;
+        self.open.discard(handle);
     }
 
     /// Writes every current staging record to `log`.
@@ -233,9 +267,6 @@ impl Coordinator {
             let stamped = prepare_to_open(&id, is_unstored, &want, context);
             self.open.insert_with(hash, || (id, OpenId { stamped, ..OpenId::default() }))
         });
-        if matches!(&want, Want::Commit(transaction) if transaction.weight() > 1) {
-            self.uneven.insert(handle);
-        }
         let (open, CoordinatorContext { guard, out, .. }) = (&mut self.open[handle], &mut *context);
         match (&want, &open.round) {
             // The asker's attempt is not the one under way, so it has aborted. Say so now, because
@@ -256,6 +287,14 @@ impl Coordinator {
                     let waited = Duration::from_millis(caller.waited_millis.into());
                     open.contention().note_earlier_copy(guard.clock.latest - waited);
                 }
+                if let Want::Commit(transaction) = &want
+                    && let weight = transaction.weight().cast_signed()
+                    && (weight > 1 || open.is_uneven())
+                {
+                    let extra = weight - isize::from(found.is_none());
+                    open.extra_weight += extra;
+                    self.extra_weight += extra;
+                }
                 open.waiting.push(Waiting { caller, want, since: guard.uptime });
             }
         }
@@ -268,7 +307,7 @@ impl Coordinator {
     pub fn loaded(&mut self, id: &Key, record: Option<Record>, context: &mut CoordinatorContext) {
         let handle = self.open.find(id).expect("a loading id stays open");
         let Some(record) = record else { return self.proceed(handle, context) };
-        for Waiting { caller, want, .. } in self.open.remove(handle).1.waiting {
+        for Waiting { caller, want, .. } in self.close(handle) {
             context.out.at_once(answer(caller, &want, Some(&record)));
         }
     }
@@ -277,7 +316,7 @@ impl Coordinator {
     pub fn load_failed(&mut self, id: &Key, fault: ArchiveFault, out: &mut Outbox) {
         reached("record out of reach");
         let handle = self.open.find(id).expect("a loading id stays open");
-        for waiting in self.open.remove(handle).1.waiting {
+        for waiting in self.close(handle) {
             out.reject(waiting.caller, Rejection::Archive(fault));
         }
     }
@@ -304,9 +343,12 @@ impl Coordinator {
             }
             waits
         });
-        let Some(transaction) = next else { return self.open.discard(handle) };
+        let Some(transaction) = next else { return self.discard(handle) };
         let (stamped, contention) = (open.stamped.take(), open.contention.as_deref());
         open.round = Some(Round::start(handle, transaction, stamped, contention, context));
+        if open.extra_weight < 0 {
+            open.weigh(&mut self.extra_weight);
+        }
     }
 
     /// Counts a vote, or the failure to get one.
@@ -374,7 +416,7 @@ impl Coordinator {
             // Silence is not a "no": the client may have been told that this attempt committed.
             Err(_) if round.may_have_committed() && !planted(Bug::SilenceAborts) => {
                 round.become_recovery();
-                self.uneven.insert(vote_id.open);
+                self.open[vote_id.open].weigh(&mut self.extra_weight);
                 round::query_intent(vote_id, context);
             }
             Err(Failure::Overloaded) => {
@@ -551,7 +593,7 @@ impl Coordinator {
         }
         round.end(decision(attempt, Some(&record)), context);
         self.recent.add((hash, id.clone()), record, recorded_in, self.written);
-        self.open.discard(handle);
+        self.discard(handle);
     }
 
     /// Aborts an attempt whose reads were stale at `at`, whose claim met a record, or that is a refused sequence.
@@ -639,12 +681,8 @@ impl Coordinator {
     /// Tells the callers of slow recoveries and claims to ask again. Other attempts time out by themselves.
     pub fn check_timeouts(&mut self, now: Uptime, out: &mut Outbox) {
         self.open.shrink();
-        let is_uneven =
-            |it: &OpenId| it.weight() != 1 || it.round.as_ref().is_some_and(Round::is_recovery);
-        self.uneven.retain(|handle| self.open.get(*handle).is_some_and(|(_, it)| is_uneven(it)));
-        self.uneven.shrink_to(self.uneven.len() * 4 + 256);
         self.open.for_each_mut(|_, open| {
-            if open.is_claimed || open.round.as_ref().is_some_and(Round::is_recovery) {
+            if open.awaits_others() {
                 open.waiting.retain(|waiting| {
                     let overdue = now - waiting.since >= RECOVERY_WAIT_TIMEOUT;
                     if overdue {
@@ -652,6 +690,9 @@ impl Coordinator {
                     }
                     !overdue
                 });
+            }
+            if open.is_uneven() {
+                open.weigh(&mut self.extra_weight);
             }
         });
     }

@@ -161,3 +161,25 @@ fn credits_behind_a_stall_use_the_nodes_memory_and_still_leave_room_for_other_ro
     range.tenure.set_spare_intents(250_000);
     assert!(!range.prepare(credit(1)) && range.prepare(credit(3)));
 }
+
+#[test]
+fn the_weight_of_a_wide_commit_and_its_copies_goes_with_its_outcome() {
+    let mut range = Range::inheriting(Locks::default());
+    let ops = (0..100).map(|payee| op(&[2, payee], Action::Add(1))).collect();
+    let wide = Transaction { id: Key::new(&[1, 1]), memo: Value::default(), ops, scanned: None };
+    let (weight, commit) = (wide.weight(), DataRequest::Commit(wide.into()));
+    let (tenure, guard) = (&mut range.tenure, &mut guard(&mut range.timestamps, range.uptime));
+    for copies in 1..=3 {
+        tenure.serve_data(guard, CALLER, commit.clone());
+        assert_eq!(tenure.open_commits(), copies * weight);
+    }
+    tenure.loaded(guard, &Key::new(&[1, 1]), Answer::Record(None));
+    tenure.sweep(guard);
+    assert_eq!(tenure.open_commits(), 3 * weight);
+    for (_, effect) in Vec::from_iter(tenure.take_effects()) {
+        if let Effect::Ask(tag, _) = effect {
+            tenure.hear(guard, tag, Ok(Response::Vote(Vote::Prepared(Timestamp(5000)))));
+        }
+    }
+    assert_eq!(tenure.open_commits(), 0);
+}

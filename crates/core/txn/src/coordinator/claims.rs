@@ -43,7 +43,8 @@ impl Coordinator {
     pub(super) fn inherit_claims(&mut self, context: &CoordinatorContext) {
         for id in context.rows.claimed_ids() {
             reached("claim inherited");
-            let open = OpenId { is_claimed: true, ..OpenId::default() };
+            let mut open = OpenId { is_claimed: true, ..OpenId::default() };
+            open.weigh(&mut self.extra_weight);
             self.claimed.insert(self.open.insert(id.clone(), open));
         }
     }
@@ -79,6 +80,7 @@ impl Coordinator {
             }
             false
         });
+        open.weigh(&mut self.extra_weight);
     }
 
     /// Closes the ids whose claims have left a record.
@@ -88,7 +90,7 @@ impl Coordinator {
         for (id, record) in std::mem::take(&mut out.claimed) {
             let handle = self.open.find(&id).expect("a claimed id stays open");
             self.claimed.remove(&handle);
-            for Waiting { caller, want, .. } in self.open.remove(handle).1.waiting {
+            for Waiting { caller, want, .. } in self.close(handle) {
                 out.effects.push((index, answer(caller, &want, Some(&record))));
             }
             self.recent.add((ShortHash::of(&id), id), record, index, self.written);
