@@ -94,6 +94,8 @@ pub(crate) struct Rows {
     scans_behind_younger: VecDeque<(Uptime, Key, Timestamp)>,
     /// Rows that may have intents to settle, for which the redo had no room.
     deferred: BTreeSet<Key>,
+    /// The inherited intents that have yet to ask for their decisions, oldest first.
+    inherited: VecDeque<(Attempt, RowId)>,
     /// The rows that were stuck at the last sweep: each had an intent that was long undecided.
     in_doubt: Set<Key>,
     room: Room,
@@ -109,8 +111,8 @@ impl Rows {
         for ((attempt, key), (lock, intent)) in inherited {
             reached("intent inherited");
             let row = rows.cache.find(key).unwrap_or_else(|| rows.cache.start_loading(key, out));
-            let mut state = IntentState::new(intent.clone(), *lock, now, 0);
-            state.query_decision(key, *attempt, out);
+            let state = IntentState::inherited(intent.clone(), *lock, now);
+            rows.inherited.push_back((*attempt, row));
             let handle = rows.intents.insert((*attempt, row), state);
             rows.cache[row].timeline().add_intent(
                 intent.prepared,
@@ -119,6 +121,7 @@ impl Rows {
                 &intent.action,
             );
         }
+        rows.query_inherited(out);
         rows
     }
 

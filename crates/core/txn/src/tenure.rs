@@ -296,9 +296,10 @@ impl Tenure {
         self.count_local_votes(guard);
     }
 
-    /// Call every few milliseconds. Settles deferred intents, gets busy rows past stalled ones, times out
+    /// Call every few milliseconds. Asks about inherited intents, settles deferred intents, gets busy rows past stalled ones, times out
     /// scans that may be in a deadlock, and frees the ids whose claims came to nothing.
     pub fn tick(&mut self, guard: &mut LeaseGuard) {
+        self.rows.query_inherited(&mut self.out);
         self.rows.resume(guard, &mut self.out);
         self.rows.pass_stragglers(guard, &mut self.out);
         self.rows.break_deadlocks(guard.uptime, &mut self.out);

@@ -183,3 +183,42 @@ fn the_weight_of_a_wide_commit_and_its_copies_goes_with_its_outcome() {
     }
     assert_eq!(tenure.open_commits(), 0);
 }
+
+#[test]
+fn a_row_that_still_settles_behind_a_starved_coordinator_keeps_the_nodes_memory() {
+    let mut range = Range::inheriting(Locks::default());
+    let credit = || op(&[1, 1], Action::Add(1));
+    range.tenure.set_spare_intents(250_000);
+    (0..200_000).for_each(|_| assert!(range.prepare(credit())));
+    range.sweep_after(Duration::from_secs(1));
+    for began in (1001..1004).map(Timestamp) {
+        let (attempt, decision) = (Attempt { began, incarnation: 1 }, Decision::Commit(began));
+        range.serve(ProtocolRequest::Resolve { key: credit().key, attempt, decision }.into());
+        range.sweep_after(Duration::from_secs(1));
+        assert!(range.prepare(credit()));
+    }
+    range.sweep_after(Duration::from_secs(2));
+    assert!(!range.prepare(credit()), "by now it is stuck");
+}
+
+#[test]
+fn a_successor_asks_about_a_pile_of_intents_in_turns() {
+    let mut first = Range::inheriting(Locks::default());
+    (0..10_000).for_each(|_| assert!(first.prepare(op(&[1, 1], Action::Add(1)))));
+    first.log();
+    let (mut next, mut asked) = (Range::inheriting(first.locks), Vec::new());
+    for _ in 0..4 {
+        let (tenure, before) = (&mut next.tenure, asked.len());
+        asked.extend(tenure.take_effects().filter_map(|(_, effect)| match effect {
+            Effect::Ask(_, Request::Protocol(ProtocolRequest::QueryDecision { attempt, .. })) => {
+                Some(attempt.began.0)
+            }
+            _ => None,
+        }));
+        assert!(asked.len() - before < 5000);
+        next.uptime = next.uptime + Duration::from_secs(1);
+        tenure.sweep(&mut guard(&mut next.timestamps, next.uptime));
+        tenure.tick(&mut guard(&mut next.timestamps, next.uptime));
+    }
+    assert!(asked.into_iter().eq(1001..=11_000), "each asks once, and the oldest first");
+}

@@ -34,6 +34,9 @@ use crate::{
 
 /// An intent that has had no decision for this long asks its coordinator.
 const QUERY_DECISION_AFTER: Duration = Duration::from_millis(250);
+/// So many inherited intents ask at each tick. A merchant's whole pile at once would hold up the node's thread for
+/// long enough to cost it its leases.
+const INHERITED_QUERIES_PER_TICK: usize = 4096;
 const SPARE_TIMELINES: usize = 256;
 /// A larger value of a user's key is dropped, once the reads that waited for its load are answered.
 const MAX_KEPT_VALUE_BYTES: usize = 1024;
@@ -58,6 +61,8 @@ pub(crate) struct IntentState {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Status {
     Undecided,
+    /// Undecided, and in line to send a `QueryDecision`.
+    Inherited,
     /// Undecided, and a `QueryDecision` is under way.
     Queried,
     /// The record is durable. This is known only in memory, so a later tenure would just ask again.
@@ -91,6 +96,10 @@ impl IntentState {
             logged_in,
             since,
         }
+    }
+
+    pub fn inherited(intent: Intent, lock: LockNumber, now: Uptime) -> Self {
+        Self { status: Status::Inherited, ..Self::new(intent, lock, now, 0) }
     }
 
     /// Whether it lies at its commit timestamp in its row's timeline.
@@ -279,6 +288,23 @@ impl Rows {
         row.last_change = LastChange::at(out.redo.index_so_far());
     }
 
+    /// Has the next inherited intents ask for their decisions, unless they have been told meanwhile.
+    pub fn query_inherited(&mut self, out: &mut Outbox) {
+        let mut asked = 0;
+        while asked < INHERITED_QUERIES_PER_TICK
+            && let Some((attempt, row)) = self.inherited.pop_front()
+        {
+            let state = self.intents.find(&(attempt, row)).map(|it| &mut self.intents[it]);
+            if let Some(state) = state.filter(|state| state.status == Status::Inherited) {
+                state.query_decision(&self.cache[row].key, attempt, out);
+                asked += 1;
+            }
+        }
+        if self.inherited.is_empty() {
+            self.inherited.shrink_to_fit();
+        }
+    }
+
     /// Notes that a `QueryDecision` got no answer, so that it is sent again.
     pub fn unanswered(&mut self, key: Key, attempt: Attempt) {
         let state = self.find_intent(&key, attempt).map(|it| &mut self.intents[it]);
@@ -439,17 +465,21 @@ impl Rows {
         self.intents.shrink();
         self.contended.forget(now);
         self.indexes.sweep(now);
-        let mut in_doubt = Set::default();
+        let (mut in_doubt, mut held_up) = (Set::default(), Set::default());
         self.intents.for_each_mut(|(attempt, row), state| {
             let key = &self.cache[*row].key;
             if state.status == Status::Undecided && now - state.since >= QUERY_DECISION_AFTER {
                 state.query_decision(key, *attempt, out);
             }
             let is_undecided = matches!(state.place, Place::Pending | Place::Aside);
-            if is_undecided && now - state.since >= INTENT_WAIT_TIMEOUT {
-                in_doubt.insert(key.clone());
+            if is_undecided && now - state.since >= QUERY_DECISION_AFTER {
+                held_up.insert(*row);
+                if now - state.since >= INTENT_WAIT_TIMEOUT {
+                    in_doubt.insert(key.clone());
+                }
             }
         });
+        self.note_progress(now, held_up);
         let is_overdue = |waiter: &Waiter| now - waiter.since >= INTENT_WAIT_TIMEOUT;
         for key in &in_doubt {
             let row = self.cache.get(key).expect("a row with an intent stays cached");
