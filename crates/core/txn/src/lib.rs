@@ -173,7 +173,7 @@
 //! - The first row of a retry says at once that it has *admitted* its operation. The coordinator
 //!   goes on with a parallel commit, in which it asks that row again, now for a vote.
 //! - A contended row is told of the *implicit commit* of step 4. Its escrow can count on the intent
-//!   from then on, though the intent stays until the record is durable.
+//!   from then on, and an addition settles at once. The intent stays until the record is durable.
 //! - An attempt with no staging record tells its rows of an abort without waiting for the log.
 //!
 //! # Fencing through the log

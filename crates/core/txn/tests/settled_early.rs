@@ -207,3 +207,20 @@ fn credits_settle_past_a_stalled_check_which_still_keeps_the_rows_value() {
     let Some(Vote::Prepared(at)) = range.prepare(14, put) else { panic!("the row is free") };
     assert!(at > attempt(30).began);
 }
+
+#[test]
+fn an_implicit_commit_settles_a_debit_at_once_and_a_successor_does_not_take_it_again() {
+    let mut first = Range::watched();
+    first.prepare(9, Action::Add(5));
+    first.commit(9);
+    first.prepare(10, Action::Add(-3));
+    first.resolve(10, Decision::ImplicitCommit(attempt(10).began));
+    assert_eq!((first.read(11), first.locks.count()), (Some(2), 1));
+
+    let mut next = Range::inheriting(first.locks, first.versions);
+    next.load();
+    assert_eq!(next.prepare(20, Action::Add(-2)), Some(Vote::Unprepared), "it cannot tell yet");
+    next.commit(10);
+    assert!(matches!(next.prepare(21, Action::Add(-2)), Some(Vote::Prepared(_))));
+    assert_eq!((next.totals(), next.locks.count()), (vec![0, 5, 2], 1));
+}

@@ -2,7 +2,7 @@
 //! attempt committed, the intent *settles* into a version, once no intent before it is undecided.
 //!
 //! An intent usually goes as it settles. But one that settles before its record is durable, as `stragglers`
-//! allows, must stay for a recovery to find. The log does not say that it has settled. A later tenure
+//! and an implicit commit allow, must stay for a recovery to find. The log does not say that it has settled. A later tenure
 //! finds that out from the commit timestamp, which is then at or below the row's newest version. Until then it
 //! takes the intent for undecided, which is safe, since an abort would change the row no more.
 
@@ -106,6 +106,12 @@ impl IntentState {
     #[inline]
     pub(super) fn may_settle(&self) -> bool {
         self.place == Place::Committed
+    }
+
+    /// Whether it may settle as soon as it is known to have committed. A successor counts such an intent again, and
+    /// only an addition then leaves the escrow's bounds true.
+    pub(super) fn may_settle_early(&self) -> bool {
+        matches!(self.intent.action, Action::Add(_) | Action::AddBefore { .. } | Action::AddEach(_))
     }
 
     pub fn is_settled(&self) -> bool {
@@ -248,7 +254,9 @@ impl Rows {
             match &row.head {
                 // Only the head can tell whether it has settled. See `Self::loaded`.
                 None => return false,
-                Some(head) if is_recorded || state.was_settled(head, at) => {
+                Some(head)
+                    if is_recorded || state.may_settle_early() || state.was_settled(head, at) =>
+                {
                     state.commit(row, handle, at);
                 }
                 Some(_) => {

@@ -151,10 +151,7 @@ impl Rows {
                 self.bar(attempt, out);
                 self.decide(handle, Decision::Abort, out);
             }
-            (
-                Action::Add(_) | Action::AddBefore { .. } | Action::AddEach(_),
-                Firmness::Committed(at),
-            ) => {
+            (_, Firmness::Committed(at)) if state.may_settle_early() => {
                 reached("straggler settled before its record");
                 state.commit(row, handle, at);
             }
