@@ -192,6 +192,12 @@ impl Coordinator {
         coordinator
     }
 
+    /// Prefetches the places of the next open id and the next record.
+    pub fn prefetch_ends(&self) {
+        self.open.prefetch_vacant();
+        self.recent.prefetch_ends();
+    }
+
     /// Prefetches what a request about this id needs.
     #[inline]
     pub fn prefetch_id(&self, id: &Key) {

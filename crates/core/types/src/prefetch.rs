@@ -32,6 +32,15 @@ pub fn prefetch_spare<T>(list: &mut Vec<T>) {
     prefetch_for_writing(next.as_ptr().addr(), size_of_val(next));
 }
 
+/// The same for a ring, given its `last` item. It is a wasted guess if the ring is about to wrap round.
+#[inline]
+pub fn prefetch_after<T>(last: Option<&T>) {
+    if let Some(last) = last {
+        let end = std::ptr::from_ref(last).wrapping_add(1).addr();
+        prefetch_for_writing(end, 2 * size_of::<T>());
+    }
+}
+
 /// Prefetches the transactions and the operations that a group of requests point to.
 pub fn prefetch_requests<'a>(requests: impl Iterator<Item = &'a Request>) {
     let mut transactions = [None; MAX_TRANSACTIONS];

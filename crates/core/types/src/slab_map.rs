@@ -197,6 +197,12 @@ impl<K, V> SlabMap<K, V> {
         }
     }
 
+    /// Prefetches the place that the next entry will take.
+    #[inline]
+    pub fn prefetch_vacant(&self) {
+        self.vacant.last().into_iter().for_each(|handle| self.prefetch(*handle));
+    }
+
     /// Prefetches the part of the index that a key with this hash needs.
     #[inline]
     pub fn prefetch_index(&self, hash: ShortHash) {

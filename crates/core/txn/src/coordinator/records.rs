@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use tally_types::{
-    Attempt, HashIndex, Key, Outcome, Record, ShortHash, Timestamp, Value, prefetch,
+    Attempt, HashIndex, Key, Outcome, Record, ShortHash, Timestamp, Value, prefetch, prefetch_after,
 };
 
 /// Forgetting a record needs its place in the index, which is prefetched this many records ahead.
@@ -47,6 +47,11 @@ impl RecentRecords {
     #[inline]
     pub fn prefetch(&self, hash: ShortHash) {
         self.index.prefetch(hash);
+    }
+
+    pub fn prefetch_ends(&self) {
+        self.records.front().into_iter().for_each(prefetch);
+        prefetch_after(self.records.back());
     }
 
     /// Adds the record of an id that has none, which is `logged_in` the newest entry. Forgets the oldest record if the

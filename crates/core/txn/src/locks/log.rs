@@ -4,7 +4,7 @@
 use std::{collections::VecDeque, mem};
 
 use serde::{Deserialize, Serialize};
-use tally_types::{Attempt, Key, Row, Timestamp, Value, testhooks::reached};
+use tally_types::{Attempt, Key, Row, Timestamp, Value, prefetch, testhooks::reached};
 
 use super::{
     Intent, LockTable, outcomes,
@@ -106,6 +106,13 @@ impl LockLog {
     /// The size of the current locks. Followers keep more, until a checkpoint is due.
     pub fn current_bytes(&self) -> usize {
         self.current_bytes
+    }
+
+    /// Prefetches what the next changes will touch.
+    pub fn prefetch_ends(&mut self) {
+        self.kept.back().into_iter().for_each(prefetch);
+        self.encoder.prefetch_end();
+        self.outcomes.prefetch_end();
     }
 
     /// The segment being written.

@@ -14,7 +14,7 @@
 //! is from the last version's plus this one's amount, and so is zero in a run of one row's versions.
 
 use tally_storage::varint;
-use tally_types::{Row, Timestamp, Value, wire};
+use tally_types::{Row, Timestamp, Value, prefetch_spare, wire};
 
 use super::segment::{unzigzag, zigzag};
 
@@ -53,6 +53,10 @@ pub(super) struct Encoder {
 impl Encoder {
     pub fn bytes(&self) -> &[u8] {
         &self.bytes
+    }
+
+    pub fn prefetch_end(&mut self) {
+        prefetch_spare(&mut self.bytes);
     }
 
     /// Begins another redo's outcomes, in a buffer of at most this capacity.

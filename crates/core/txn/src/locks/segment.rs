@@ -28,7 +28,7 @@ mod decoder;
 mod format9;
 
 use tally_storage::IdCodec;
-use tally_types::{Action, Attempt, Key, TimestampLane, Value, wire};
+use tally_types::{Action, Attempt, Key, TimestampLane, Value, prefetch_spare, wire};
 
 pub(super) use self::decoder::{Addition, Decoder, Memo, ParsedChange, decode};
 use super::{Intent, StagingRecord};
@@ -180,6 +180,10 @@ pub(super) struct Encoder {
 impl Encoder {
     pub fn bytes(&self) -> &[u8] {
         &self.bytes
+    }
+
+    pub fn prefetch_end(&mut self) {
+        prefetch_spare(&mut self.bytes);
     }
 
     /// Begins another segment, in a buffer of at most this capacity.

@@ -13,6 +13,15 @@ use crate::PREFETCH_GROUP;
 
 type Group<T> = SmallVec<[T; 2 * PREFETCH_GROUP]>;
 
+impl Rows {
+    /// Prefetches what the next intent will take, and where the next replaced head goes.
+    pub fn prefetch_ends(&self) {
+        self.intents.prefetch_vacant();
+        self.spare.last().into_iter().for_each(|timeline| prefetch(&**timeline));
+        self.recent.prefetch_end();
+    }
+}
+
 /// The rows that a group of inputs will need.
 pub(crate) struct RowPrefetch<'a> {
     rows: &'a Rows,

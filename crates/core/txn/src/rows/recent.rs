@@ -5,7 +5,7 @@
 
 use std::{borrow::Cow, collections::VecDeque, num::NonZeroU64, time::Duration};
 
-use tally_types::{Head, Row, Timestamp};
+use tally_types::{Head, Row, Timestamp, prefetch_after};
 
 /// How far below the range's floor a replaced head is kept.
 const KEPT_FOR: Duration = Duration::from_millis(200);
@@ -90,6 +90,10 @@ impl Recent {
         }
         let row = row.clone().map(|row| Row { total: total.unwrap_or(row.total), ..row });
         Some(Head { written, row })
+    }
+
+    pub fn prefetch_end(&self) {
+        prefetch_after(self.heads.back());
     }
 
     pub fn forget(&mut self, floor: Timestamp) {

@@ -82,6 +82,7 @@ impl Tenure {
         records: &dyn RecordFilter,
         sink: &mut impl FnMut(u64, &Effect) -> bool,
     ) {
+        self.prefetch_own_state();
         let mut inputs = mem::take(&mut self.inputs);
         let mut rest = inputs.drain(..);
         while let Some(group) = rest.as_slice().chunks(PREFETCH_GROUP).next() {

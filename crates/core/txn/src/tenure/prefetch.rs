@@ -5,9 +5,14 @@
 //! cache. So before a group of inputs is served, all their chains are followed together, one link
 //! at a time, and the misses overlap. Nothing here changes any state.
 
+use std::ptr;
+
 use smallvec::SmallVec;
 use tally_storage::{Answer, RecordFilter};
-use tally_types::{DataRequest, Key, Op, ProtocolRequest, Transaction, prefetch};
+use tally_types::{
+    DataRequest, Key, Op, ProtocolRequest, Transaction, prefetch, prefetch_for_writing,
+    prefetch_spare,
+};
 
 use super::{Tenure, TenureInput};
 use crate::{outbox::Asked, rows::RowPrefetch};
@@ -20,6 +25,18 @@ const MAX_OPS: usize = 4;
 type Group<T> = SmallVec<[T; PREFETCH_GROUP]>;
 
 impl Tenure {
+    /// Prefetches what a batch needs however few its inputs are: the tenure's own fields, and the ends of its lists.
+    /// With hundreds of ranges a batch has one or two, and would otherwise wait for some forty lines in turn.
+    pub(super) fn prefetch_own_state(&mut self) {
+        prefetch_for_writing(ptr::from_ref(self).addr(), size_of::<Self>());
+        prefetch_spare(&mut self.out.effects);
+        if !self.inputs.is_empty() {
+            self.out.redo.locks.prefetch_ends();
+            self.rows.prefetch_ends();
+            self.coordinator.prefetch_ends();
+        }
+    }
+
     /// Prefetches what the tenure needs to act on a group of inputs. Returns, for each, whether the engine's filters
     /// rule out a record of its [id](TenureInput::id). They do for nearly every commit.
     pub(super) fn prefetch(
