@@ -256,8 +256,15 @@ impl Rows {
         self.floor = self.floor.max(floor);
         self.high = self.high.max(floor);
         self.recent.forget(floor);
-        let below_intents = self.intents.iter().map(|(_, state)| state.intent.prepared.previous());
-        below_intents.fold(floor, Timestamp::min)
+        // An intent that needs no sweeps waits behind one that does, unless the redo had no room for it.
+        let deferred = self.deferred.iter().filter_map(|key| self.cache.find(key));
+        let firsts = deferred.filter_map(|row| self.cache[row].timeline.as_ref()?.first_intent());
+        let mut settled = firsts.map(Timestamp::previous).fold(floor, Timestamp::min);
+        self.intents.visit_marked(|_, state| {
+            settled = settled.min(state.intent.prepared.previous());
+            state.needs_sweeps()
+        });
+        settled
     }
 
     pub fn evict(&mut self, count: usize, written: u64) {

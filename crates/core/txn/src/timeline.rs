@@ -91,6 +91,11 @@ impl<W> Timeline<W> {
         self.intents.iter().map(|(_, intent)| *intent)
     }
 
+    /// Where its first intent lies.
+    pub fn first_intent(&self) -> Option<Timestamp> {
+        self.intents.first().map(|((at, _), _)| *at)
+    }
+
     /// An intent that is a few places from settling, if there is one.
     #[inline]
     pub fn soon_to_settle(&self) -> Option<SlabHandle> {

@@ -24,6 +24,8 @@ pub struct SlabMap<K, V> {
     entries: Vec<Option<Entry<K, V>>>,
     vacant: Vec<SlabHandle>,
     index: HashIndex,
+    /// A bit for each place. See [`Self::visit_marked`].
+    marks: Vec<u64>,
 }
 
 #[derive(Debug)]
@@ -35,7 +37,8 @@ struct Entry<K, V> {
 
 impl<K, V> Default for SlabMap<K, V> {
     fn default() -> Self {
-        Self { entries: Vec::new(), vacant: Vec::new(), index: HashIndex::default() }
+        let (entries, vacant, index, marks) = Default::default();
+        Self { entries, vacant, index, marks }
     }
 }
 
@@ -76,6 +79,7 @@ impl<K: Hash + Eq, V> SlabMap<K, V> {
     pub fn insert_with(&mut self, hash: ShortHash, make: impl FnOnce() -> (K, V)) -> SlabHandle {
         let handle = self.vacant.pop().unwrap_or_else(|| self.grow());
         self.index.insert(hash, handle.0);
+        self.marks[handle.0 as usize / 64] |= 1 << (handle.0 % 64);
         let place @ None = &mut self.entries[handle.0 as usize] else { panic!("it is not vacant") };
         place.get_or_insert_with(|| {
             let (key, value) = make();
@@ -88,7 +92,13 @@ impl<K: Hash + Eq, V> SlabMap<K, V> {
     fn grow(&mut self) -> SlabHandle {
         let handle = SlabHandle(self.entries.len().try_into().expect("it is bounded"));
         self.entries.push(None);
+        self.marks.resize(self.entries.len().div_ceil(64), 0);
         handle
+    }
+
+    /// Makes room for so many more entries.
+    pub fn reserve(&mut self, more: usize) {
+        self.entries.reserve(more);
     }
 
     /// Removes an entry, which must be there.
@@ -132,6 +142,22 @@ impl<K: Hash + Eq, V> SlabMap<K, V> {
         }
     }
 
+    /// Visits the *marked* entries. Each is marked from when it is added, until `stays_marked` says otherwise. So a
+    /// periodic check need not go over a pile of entries that it has done with.
+    pub fn visit_marked(&mut self, mut stays_marked: impl FnMut(&K, &mut V) -> bool) {
+        for (word, entries) in self.marks.iter_mut().zip(self.entries.chunks_mut(64)) {
+            let mut rest = *word;
+            while rest != 0 {
+                let place = rest.trailing_zeros();
+                rest &= rest - 1;
+                let entry = entries.get_mut(place as usize).and_then(Option::as_mut);
+                if !entry.is_some_and(|it| stays_marked(&it.key, &mut it.value)) {
+                    *word &= !(1 << place);
+                }
+            }
+        }
+    }
+
     /// Whether to go over the entries by the slab, which reads memory in order. The index is slower,
     /// but it shrinks even when the slab cannot.
     fn is_dense(&self) -> bool {
@@ -150,6 +176,7 @@ impl<K: Hash + Eq, V> SlabMap<K, V> {
             let end = self.index.iter().max().map_or(0, |last| last + 1);
             self.entries.truncate(end as usize);
             self.entries.shrink_to_fit();
+            self.marks.truncate(self.entries.len().div_ceil(64));
             self.vacant.retain(|handle| handle.0 < end);
             // New entries take the lowest places, so that the highest come free.
             self.vacant.sort_by(|a, b| b.cmp(a));
@@ -262,5 +289,24 @@ mod tests {
         assert_eq!((map[handles[77]], map.iter().count()), (154, 1));
         assert!(map.entries.capacity() < 100 && map.index.capacity() < 1000);
         assert_eq!((map.insert(5, 0), map.len()), (handles[0], 2));
+    }
+
+    #[test]
+    fn an_entry_is_marked_from_when_it_is_added_until_a_visit_has_done_with_it() {
+        let mut map = SlabMap::default();
+        let handles: Vec<_> = (0..200).map(|key| map.insert(key, ())).collect();
+        let marked = |map: &mut SlabMap<u32, ()>| {
+            let mut seen = Vec::new();
+            map.visit_marked(|key, ()| {
+                seen.push(*key);
+                key % 63 == 0
+            });
+            seen
+        };
+        assert!(marked(&mut map).into_iter().eq(0..200));
+        [63, 64].into_iter().for_each(|key| map.discard(handles[key]));
+        map.insert(500, ());
+        assert_eq!(marked(&mut map), [0, 500, 126, 189]);
+        assert_eq!(marked(&mut map), [0, 126, 189]);
     }
 }

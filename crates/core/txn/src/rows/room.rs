@@ -6,7 +6,7 @@
 //! behind a coordinator that is merely starved. In every case some room is kept for the range's other rows.
 
 use tally_types::{
-    Key, Map, Set, Timestamp, Uptime,
+    Key, Map, Timestamp, Uptime,
     limits::MAX_LOCK_BYTES,
     testhooks::{Limit, limit},
 };
@@ -57,8 +57,8 @@ impl Rows {
     }
 
     /// Takes the rows that a sweep has found to be `held_up` by overdue intents.
-    pub(super) fn note_progress(&mut self, now: Uptime, held_up: Set<RowId>) {
-        let rows = held_up.into_iter().map(|row| &self.cache[row]);
+    pub(super) fn note_progress(&mut self, now: Uptime, held_up: impl Iterator<Item = RowId>) {
+        let rows = held_up.map(|row| &self.cache[row]);
         let crowded = rows.filter(|row| row.escrow().intents >= CROWDED_INTENTS);
         let progress = crowded.filter_map(|row| {
             let written = row.head.as_ref()?.written;

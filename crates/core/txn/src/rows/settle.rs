@@ -10,8 +10,8 @@ use std::{mem, time::Duration};
 
 use tally_storage::Change;
 use tally_types::{
-    Action, Attempt, Decision, Head, Key, ProtocolRequest, Rejection, Set, SlabHandle, Timestamp,
-    Uptime, Value, Version, Vote, is_collected, testhooks::reached,
+    Action, Attempt, Decision, Head, Key, Map, ProtocolRequest, Rejection, Set, SlabHandle,
+    Timestamp, Uptime, Value, Version, Vote, is_collected, testhooks::reached,
 };
 
 use super::{
@@ -106,6 +106,12 @@ impl IntentState {
     #[inline]
     pub(super) fn may_settle(&self) -> bool {
         self.place == Place::Committed
+    }
+
+    /// Whether sweeps must still look at it. One that has its durable decision and its place only waits its turn.
+    #[inline]
+    pub(super) fn needs_sweeps(&self) -> bool {
+        (self.status, self.place) != (Status::Committed, Place::Committed)
     }
 
     /// Whether it may settle as soon as it is known to have committed. A successor counts such an intent again, and
@@ -473,21 +479,27 @@ impl Rows {
         self.intents.shrink();
         self.contended.forget(now);
         self.indexes.sweep(now);
-        let (mut in_doubt, mut held_up) = (Set::default(), Set::default());
-        self.intents.for_each_mut(|(attempt, row), state| {
-            let key = &self.cache[*row].key;
-            if state.status == Status::Undecided && now - state.since >= QUERY_DECISION_AFTER {
-                state.query_decision(key, *attempt, out);
-            }
-            let is_undecided = matches!(state.place, Place::Pending | Place::Aside);
-            if is_undecided && now - state.since >= QUERY_DECISION_AFTER {
-                held_up.insert(*row);
-                if now - state.since >= INTENT_WAIT_TIMEOUT {
-                    in_doubt.insert(key.clone());
+        // The longest wait at each row that is held up. A pile's intents come in long runs of one row's.
+        let (mut held_up, mut last) = (Map::<RowId, Duration>::default(), None);
+        self.intents.visit_marked(|&(attempt, row), state| {
+            let waited = now - state.since;
+            if waited >= QUERY_DECISION_AFTER {
+                if state.status == Status::Undecided {
+                    state.query_decision(&self.cache[row].key, attempt, out);
+                }
+                if matches!(state.place, Place::Pending | Place::Aside)
+                    && last.is_none_or(|(it, longest)| it != row || longest < waited)
+                {
+                    let longest = held_up.entry(row).or_default();
+                    *longest = waited.max(*longest);
+                    last = Some((row, *longest));
                 }
             }
+            state.needs_sweeps()
         });
-        self.note_progress(now, held_up);
+        self.note_progress(now, held_up.keys().copied());
+        held_up.retain(|_, waited| *waited >= INTENT_WAIT_TIMEOUT);
+        let in_doubt = Set::from_iter(held_up.into_keys().map(|row| self.cache[row].key.clone()));
         let is_overdue = |waiter: &Waiter| now - waiter.since >= INTENT_WAIT_TIMEOUT;
         for key in &in_doubt {
             let row = self.cache.get(key).expect("a row with an intent stays cached");
