@@ -36,7 +36,7 @@ pub(crate) use self::{claims::IdClaim, recheck::Recheck};
 use crate::{
     LeaseGuard, Referral, Reveals,
     bounds::Bounds,
-    locks::{LockLog, LockTable},
+    locks::{LockList, LockLog},
     outbox::{Caller, Effect, Outbox, VoteId},
     rows::Rows,
 };
@@ -180,9 +180,10 @@ pub(crate) struct Coordinator {
 
 impl Coordinator {
     /// Starts a recovery for each staging record that earlier tenures left.
-    pub fn new(locks: &LockTable, context: &mut CoordinatorContext) -> Self {
+    pub fn new(locks: &LockList, context: &mut CoordinatorContext) -> Self {
         let mut coordinator = Self::default();
-        for (id, (lock, staging)) in &locks.staging_records {
+        for (id, lock, staging) in locks.staging_records() {
+            assert!(coordinator.open.find(id).is_none(), "{id:?} was staged twice");
             let handle = coordinator.open.insert(id.clone(), OpenId::default());
             let round = Round::recover(handle, *lock, staging.clone(), context);
             coordinator.open[handle].round = Some(round);

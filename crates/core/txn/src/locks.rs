@@ -27,6 +27,7 @@ mod segments;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use slab::Slab;
 use tally_types::{Action, Attempt, Key, Span, Timestamp, Value};
 
 pub use self::implied::ImpliedChanges;
@@ -52,48 +53,86 @@ pub(crate) struct StagingRecord {
     pub rows: Vec<Key>,
 }
 
-/// Locks, decoded, and numbered from the start of the first segment.
+/// Locks, decoded, and numbered from the start of the first segment. They are in no useful order.
 #[derive(Debug, Default)]
-pub(crate) struct LockTable {
-    pub intents: BTreeMap<(Attempt, Key), (LockNumber, Intent)>,
-    pub staging_records: BTreeMap<Key, (LockNumber, StagingRecord)>,
+pub(crate) struct LockList {
+    intents: Slab<(Attempt, Key, LockNumber, Intent)>,
+    staging_records: Slab<(Key, LockNumber, StagingRecord)>,
     segments: Vec<SegmentSummary>,
-    /// The name of each lock that the segments add, by number, until it is removed.
-    names: Vec<Option<LockName>>,
+    /// The place of each lock that the segments add, by number, until it is removed.
+    places: Vec<Option<Place>>,
 }
 
-#[derive(Debug)]
-enum LockName {
-    Intent(Attempt, Key),
-    StagingRecord(Key),
+#[derive(Clone, Copy, Debug)]
+enum Place {
+    Intent(u32),
+    StagingRecord(u32),
 }
 
-impl LockTable {
+impl LockList {
     fn apply(&mut self, change: LockChange, bytes: usize) {
-        let number = LockNumber { number: self.names.len() as u64, bytes };
+        let number = LockNumber { number: self.places.len() as u64, bytes };
         match change {
             LockChange::AddIntent(attempt, key, intent) => {
-                self.names.push(Some(LockName::Intent(attempt, key.clone())));
-                let old = self.intents.insert((attempt, key), (number, intent));
-                assert!(old.is_none(), "{attempt:?} prepared a row twice");
+                let place = self.intents.insert((attempt, key, number, intent));
+                self.places.push(Some(Place::Intent(place as u32)));
             }
             LockChange::Stage(id, staging) => {
-                self.names.push(Some(LockName::StagingRecord(id.clone())));
-                let old = self.staging_records.insert(id, (number, staging));
-                assert!(old.is_none(), "an id was staged twice: {old:?}");
+                let place = self.staging_records.insert((id, number, staging));
+                self.places.push(Some(Place::StagingRecord(place as u32)));
             }
             LockChange::Remove { age } => {
                 // A lock that is older than the first segment went with its own segment.
                 let Some(number) = number.number.checked_sub(age) else { return };
-                match self.names[number as usize].take().expect("a lock was removed twice") {
-                    LockName::Intent(attempt, key) => _ = self.intents.remove(&(attempt, key)),
-                    LockName::StagingRecord(id) => _ = self.staging_records.remove(&id),
+                match self.places[number as usize].take().expect("a lock was removed twice") {
+                    Place::Intent(place) => _ = self.intents.remove(place as usize),
+                    Place::StagingRecord(place) => _ = self.staging_records.remove(place as usize),
                 }
             }
         }
     }
 
+    pub fn intents(&self) -> impl ExactSizeIterator<Item = &(Attempt, Key, LockNumber, Intent)> {
+        self.intents.iter().map(|(_, intent)| intent)
+    }
+
+    pub fn staging_records(&self) -> impl Iterator<Item = &(Key, LockNumber, StagingRecord)> {
+        self.staging_records.iter().map(|(_, staging)| staging)
+    }
+
     /// The numbers of the current locks.
+    fn numbers(&self) -> impl Iterator<Item = LockNumber> {
+        let intents = self.intents().map(|(_, _, number, _)| *number);
+        intents.chain(self.staging_records().map(|(_, number, _)| *number))
+    }
+}
+
+/// The same locks in the order of their names, in which they are encoded afresh.
+#[derive(Debug, Default)]
+struct LockTable {
+    intents: BTreeMap<(Attempt, Key), (LockNumber, Intent)>,
+    staging_records: BTreeMap<Key, (LockNumber, StagingRecord)>,
+}
+
+impl From<LockList> for LockTable {
+    fn from(LockList { intents, staging_records, .. }: LockList) -> Self {
+        let counts = (intents.len(), staging_records.len());
+        let intents =
+            intents.into_iter().map(|(_, (it, key, number, intent))| ((it, key), (number, intent)));
+        let staged = staging_records.into_iter().map(|(_, (id, number, it))| (id, (number, it)));
+        let table = Self { intents: intents.collect(), staging_records: staged.collect() };
+        assert_eq!(
+            (table.intents.len(), table.staging_records.len()),
+            counts,
+            "a lock was added twice"
+        );
+        table
+    }
+}
+
+impl LockTable {
+    /// The numbers of its locks.
+    #[cfg(test)]
     fn numbers(&self) -> impl Iterator<Item = LockNumber> {
         let intents = self.intents.values().map(|(number, _)| *number);
         intents.chain(self.staging_records.values().map(|(number, _)| *number))
@@ -146,15 +185,19 @@ impl Locks {
         self.0.push(segment);
     }
 
-    pub(crate) fn decode(&self) -> LockTable {
-        let mut table = LockTable::default();
+    pub(crate) fn list(&self) -> LockList {
+        let mut list = LockList::default();
         for segment in self.0.iter() {
-            let first = table.names.len() as u64;
-            table.segments.push(SegmentSummary { first, current: 0, bytes: segment.len() });
-            segment::decode(segment, |change, bytes| table.apply(change, bytes))
+            let first = list.places.len() as u64;
+            list.segments.push(SegmentSummary { first, current: 0, bytes: segment.len() });
+            segment::decode(segment, |change, bytes| list.apply(change, bytes))
                 .expect(tally_types::wire::ANOTHER_FORMAT);
         }
-        table
+        list
+    }
+
+    fn decode(&self) -> LockTable {
+        self.list().into()
     }
 
     /// Takes out the locks on keys in `span`.
@@ -177,6 +220,6 @@ impl Locks {
 
     /// How many intents and staging records there are. This decodes them all.
     pub fn count(&self) -> usize {
-        self.decode().numbers().count()
+        self.list().numbers().count()
     }
 }

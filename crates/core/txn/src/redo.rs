@@ -10,7 +10,7 @@ use tally_storage::{Change, Changes, Garbage};
 use tally_types::{Key, Outcome, Record, Timestamp, Version, format9};
 
 use crate::locks::{
-    ClosedLocks, ImpliedChanges, LockLog, LockNumber, LockTable, Locks, OutcomeLayout,
+    ClosedLocks, ImpliedChanges, LockList, LockLog, LockNumber, Locks, OutcomeLayout,
 };
 
 /// A small intent can settle into a large version, so admission control does not bound a redo. This
@@ -98,7 +98,7 @@ pub(crate) struct RedoBuilder {
 }
 
 impl RedoBuilder {
-    pub fn new(index: u64, locks: &LockTable) -> Self {
+    pub fn new(index: u64, locks: &LockList) -> Self {
         let (high, logged, horizon, changes) = Default::default();
         Self { index, high, logged, horizon, locks: LockLog::new(locks), changes }
     }

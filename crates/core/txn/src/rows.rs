@@ -47,7 +47,7 @@ pub(crate) use self::{
 };
 use crate::{
     LeaseGuard, Reveals,
-    locks::{LockLog, LockTable},
+    locks::{LockList, LockLog},
     outbox::{Caller, Effect, Outbox},
     timeline::Timeline,
 };
@@ -102,15 +102,21 @@ pub(crate) struct Rows {
 }
 
 impl Rows {
-    pub fn new(floor: Timestamp, locks: &LockTable, now: Uptime, out: &mut Outbox) -> Self {
-        let room = Room::holding(locks.intents.len());
+    pub fn new(floor: Timestamp, locks: &LockList, now: Uptime, out: &mut Outbox) -> Self {
+        let room = Room::holding(locks.intents().len());
         let mut rows = Self { floor, high: floor, barred: floor, room, ..Self::default() };
         // Ask for the oldest decisions first, since a row can settle only from the front.
-        let mut inherited: Vec<_> = locks.intents.iter().collect();
-        inherited.sort_unstable_by_key(|(_, (_, intent))| intent.prepared);
-        for ((attempt, key), (lock, intent)) in inherited {
+        let mut inherited =
+            Vec::from_iter(locks.intents().map(|it @ (.., intent)| (intent.prepared, it)));
+        inherited.sort_by_key(|(prepared, _)| *prepared);
+        rows.intents.reserve(inherited.len());
+        for (_, (attempt, key, lock, intent)) in inherited {
             reached("intent inherited");
             let row = rows.cache.find(key).unwrap_or_else(|| rows.cache.start_loading(key, out));
+            assert!(
+                rows.intents.find(&(*attempt, row)).is_none(),
+                "{attempt:?} prepared a row twice"
+            );
             let state = IntentState::inherited(intent.clone(), *lock, now);
             rows.inherited.push_back((*attempt, row));
             let handle = rows.intents.insert((*attempt, row), state);
@@ -297,19 +303,18 @@ mod tests {
     use tally_types::{Action, Request};
 
     use super::*;
-    use crate::{locks::Intent, redo::RedoBuilder};
+    use crate::{Locks, locks::Intent, redo::RedoBuilder};
 
     #[test]
     fn intents_are_inherited_oldest_first() {
-        let (mut locks, mut log) = (LockTable::default(), LockLog::default());
-        let mut out = Outbox::new(RedoBuilder::new(1, &locks));
-        for prepared in (1..=100).map(Timestamp) {
+        let (mut locks, mut log) = (Locks::default(), LockLog::default());
+        for prepared in (1..=100).rev().map(Timestamp) {
             let intent = Intent { id: Key::new(b"id"), prepared, action: Action::Add(1) };
-            let (attempt, key) = (Attempt { began: prepared, incarnation: 0 }, Key::new(b"hot"));
-            let lock = log.add_intent(attempt, &key, &intent);
-            locks.intents.insert((attempt, key), (lock, intent));
+            log.add_intent(Attempt { began: prepared, incarnation: 0 }, &Key::new(b"hot"), &intent);
         }
-        Rows::new(Timestamp::ZERO, &locks, Uptime::ZERO, &mut out);
+        locks.extend(0, log.segment());
+        let mut out = Outbox::new(RedoBuilder::new(1, &locks.list()));
+        Rows::new(Timestamp::ZERO, &locks.list(), Uptime::ZERO, &mut out);
         let asked = out.effects.iter().filter_map(|(_, effect)| match effect {
             Effect::Ask(_, Request::Protocol(QueryDecision { attempt, .. })) => {
                 Some(attempt.began.0)

@@ -68,7 +68,7 @@ impl Tenure {
         horizon: Timestamp,
         index: u64,
     ) -> Self {
-        let (span, locks) = (Bounds::new(span), &locks.decode());
+        let (span, locks) = (Bounds::new(span), &locks.list());
         let mut out = Outbox::new(RedoBuilder::new(index, locks));
         let mut rows = Rows::new(floor, locks, guard.uptime, &mut out);
         rows.horizon = horizon;

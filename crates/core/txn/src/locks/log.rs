@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tally_types::{Attempt, Key, Row, Timestamp, Value, prefetch, testhooks::reached};
 
 use super::{
-    Intent, LockTable, outcomes,
+    Intent, LockList, outcomes,
     segment::{Encoder, MAX_SHORT_ROW_BYTES},
 };
 
@@ -84,18 +84,18 @@ pub(crate) struct LockLog {
 }
 
 impl LockLog {
-    /// Carries on from the segments that `table` was decoded from.
-    pub fn new(table: &LockTable) -> Self {
-        let next = table.names.len() as u64;
+    /// Carries on from the segments that `list` was decoded from.
+    pub fn new(list: &LockList) -> Self {
+        let next = list.places.len() as u64;
         let mut log = Self {
-            kept: table.segments.iter().copied().collect(),
-            kept_bytes: table.segments.iter().map(|segment| segment.bytes).sum(),
+            kept: list.segments.iter().copied().collect(),
+            kept_bytes: list.segments.iter().map(|segment| segment.bytes).sum(),
             open: SegmentSummary { first: next, ..SegmentSummary::default() },
             next,
             reachable: next,
             ..Self::default()
         };
-        for number in table.numbers() {
+        for number in list.numbers() {
             log.segment_of(number).current += 1;
             log.current += 1;
             log.current_bytes += number.bytes;
@@ -303,7 +303,7 @@ mod tests {
     use tally_types::{Action, Timestamp, wire};
 
     use super::*;
-    use crate::locks::{Locks, StagingRecord};
+    use crate::locks::{LockTable, Locks, StagingRecord};
 
     /// A leader whose locks are a [`LockTable`], and one of its followers.
     #[derive(Default)]
@@ -337,12 +337,12 @@ mod tests {
             let closed = self.log.close(|log| self.table.checkpoint(log), 0, 0);
             self.follower.extend(closed.kept_segments, &closed.body);
             assert_same(&self.follower.decode(), &self.table);
-            assert_eq!(LockLog::new(&self.follower.decode()).current_bytes, self.log.current_bytes);
+            assert_eq!(LockLog::new(&self.follower.list()).current_bytes, self.log.current_bytes);
         }
 
         fn take_over(&mut self) {
             self.table = self.follower.decode();
-            self.log = LockLog::new(&self.table);
+            self.log = LockLog::new(&self.follower.list());
         }
     }
 

@@ -26,7 +26,7 @@ struct Pair {
 impl Pair {
     fn new() -> Self {
         let (table, follower, implied, made, stored) = Default::default();
-        let redo = RedoBuilder::new(1, &table);
+        let redo = RedoBuilder::new(1, &Default::default());
         Self { redo, index: 1, table, follower, implied, made, stored, logged_bytes: 0 }
     }
 
@@ -77,7 +77,7 @@ impl Pair {
     fn take_over(&mut self) {
         self.replicate();
         self.table = self.follower.decode();
-        self.redo = RedoBuilder::new(self.index, &self.table);
+        self.redo = RedoBuilder::new(self.index, &self.follower.list());
     }
 
     fn assert_all_is_stored(&mut self) {
