@@ -28,6 +28,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [ordered-batches.md](ordered-batches.md): a thousand timestamps for one transaction
 - [time-zone.md](time-zone.md): a calendar that is stored once, and memos that say their own day
 - [trial-balance.md](trial-balance.md): ranges sum by account, and the caller merges names, balances and tallies
+- [limits.md](limits.md): limits in the account's own row, a day's count that needs no clock, and who may lift what
 - [statements.md](statements.md): a period's balances on every page, and a run of business days in three stretches
 - [one-enum-of-writes.md](one-enum-of-writes.md): a memo is read in one place, and every reader must answer for every kind
 - [sealed-export.md](sealed-export.md): an export is one whole, and goes once into an empty cluster

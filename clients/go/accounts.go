@@ -45,6 +45,9 @@ type Account struct {
 	Name string
 	// If it was read by name, or with Details.
 	Metadata string
+	Limits   Limits
+	// What its daily limit has counted today, if it has one.
+	DebitedToday int64
 }
 
 // OpenAccount opens an account. To find it open already, on the same terms, is no error.
@@ -92,7 +95,7 @@ func (c *Client) QueryAccount(ctx context.Context, query AccountQuery) (Account,
 }
 
 func fromAccount(found *pb.Account, err error) (Account, error) {
-	if err != nil {
+	if err != nil || found == nil {
 		return Account{}, err
 	}
 	return Account{
@@ -106,6 +109,8 @@ func fromAccount(found *pb.Account, err error) (Account, error) {
 		Time:          fromTimestamp(found.GetTimestamp()),
 		Name:          found.GetName(),
 		Metadata:      found.GetMetadata(),
+		Limits:        Limits{found.MinBalance, found.MaxBalance, found.GetBlockDebits(), found.DailyDebits},
+		DebitedToday:  found.GetDebitedToday(),
 	}, nil
 }
 

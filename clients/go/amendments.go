@@ -12,7 +12,7 @@ func (c *Client) FreezeAccount(ctx context.Context, account uint64, id string) (
 	return c.write(ctx, &pb.StreamRequest{Call: &pb.StreamRequest_FreezeAccount{FreezeAccount: request}})
 }
 
-// UnfreezeAccount ends a freeze.
+// UnfreezeAccount ends a freeze. That takes a role as high as any that set or repeated it.
 func (c *Client) UnfreezeAccount(ctx context.Context, account uint64, id string) (Receipt, error) {
 	request := &pb.ChangeStateRequest{Account: account, Id: &id}
 	return c.write(ctx, &pb.StreamRequest{Call: &pb.StreamRequest_UnfreezeAccount{UnfreezeAccount: request}})

@@ -34,6 +34,7 @@ type Change struct {
 	Force         bool
 	UpTo          bool
 	Through       Day
+	Limits        Limits
 }
 
 // A ChangePage is one page of the change feed.
@@ -145,5 +146,6 @@ func fromChange(change *pb.Change) Change {
 		Force:         change.GetForce(),
 		UpTo:          change.GetUpTo(),
 		Through:       Day(change.GetThrough()),
+		Limits:        Limits{change.MinBalance, change.MaxBalance, change.GetBlockDebits(), change.DailyDebits},
 	}
 }

@@ -96,6 +96,7 @@ const (
 	TooManyCaptures   Reason = "too_many_captures"
 	AccountNotEmpty   Reason = "account_not_empty"
 	PeriodClosed      Reason = "period_closed"
+	LimitExceeded     Reason = "limit_exceeded"
 )
 
 // Transfer commits or declines a transfer, once however often it is sent.

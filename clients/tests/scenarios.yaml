@@ -378,6 +378,30 @@
     - statement: {account: $shop}
       gives: [{id: tip}, {id: sale, metadata: null}]
 
+- name: limits decline what would break them, and only their setter's equal lifts them
+  accounts: *bank-and-alice
+  steps:
+    - setLimits: {account: $alice, id: first, limits: &limits {minBalance: 0, maxBalance: 50, dailyDebits: 10}}
+    - transfer: {transfer: {id: much, legs: {$bank: -51, $alice: 51}}}
+      gives: {decline: {reason: limit_exceeded, account: $alice}}
+    - transfer: {transfer: {id: enough, legs: {$bank: -50, $alice: 50}}}
+    - transfer: {transfer: {id: lunch, legs: {$alice: -7, $bank: 7}}}
+    - account: {account: $alice}
+      gives: {limits: {<<: *limits, blockDebits: false}, debitedToday: 7}
+    - setLimits: {account: $alice, id: block, limits: {blockDebits: true}}
+    - changes: {firstAccount: $alice, lastAccount: $alice, untilId: block}
+      gives:
+        changes:
+          - {kind: account_opened}
+          - {kind: limits_set, limits: *limits}
+          - {id: lunch}
+          - {kind: limits_set, limits: {blockDebits: true, minBalance: null, dailyDebits: null}}
+    - setLimits: {account: $alice, id: wrong, limits: {minBalance: -1}}
+      fails: {code: invalid, field: min_balance}
+    - connect: {role: app}
+    - setLimits: {account: $alice, id: lift, limits: {}}
+      fails: {code: forbidden}
+
 - name: an atomic batch is all or nothing, and other transfers fail alone
   accounts: {bank: {allowNegative: true}, alice: {}, shop: {}}
   steps:

@@ -20,6 +20,7 @@ import {
   toDateFields,
   toHold,
   toLifetime,
+  toLimits,
   toNewAccount,
   toOptionalLegs,
   toTimestamp,
@@ -135,7 +136,7 @@ export class Client {
     return fromReceipt((await this.#ask("write", { freezeAccount }, options)).receipt);
   }
 
-  /** Ends a freeze. */
+  /** Ends a freeze. That takes a role as high as any that set or repeated it. */
   async unfreezeAccount(account: bigint, id: string, options?: types.CallOptions): Promise<types.Receipt> {
     const unfreezeAccount = { account, id: text(id, "id") };
     return fromReceipt((await this.#ask("write", { unfreezeAccount }, options)).receipt);
@@ -156,6 +157,17 @@ export class Client {
   ): Promise<types.Receipt> {
     const setCreditLimit = { account, id: text(id, "id"), creditLimit };
     return fromReceipt((await this.#ask("write", { setCreditLimit }, options)).receipt);
+  }
+
+  /** Replaces the account's limits. Loosening one takes a role as high as any that set or repeated it. */
+  async setLimits(
+    account: bigint,
+    id: string,
+    limits: types.Limits,
+    options?: types.CallOptions,
+  ): Promise<types.Receipt> {
+    const setLimits = { account, id: text(id, "id"), ...toLimits(limits) };
+    return fromReceipt((await this.#ask("write", { setLimits }, options)).receipt);
   }
 
   /** Replaces the account's metadata, or with null clears it. */

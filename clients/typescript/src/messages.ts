@@ -11,6 +11,7 @@ import type {
   Entry,
   Leg,
   LegByNumberOrName,
+  Limits,
   Moment,
   NewAccount,
   NewTransfer,
@@ -126,8 +127,24 @@ export function toNewAccount(account: Partial<NewAccount>): pb.NewAccount {
   };
 }
 
+export function toLimits(limits: Limits): Limits {
+  const names = ["minBalance", "maxBalance", "blockDebits", "dailyDebits"] as const;
+  const { minBalance, maxBalance, blockDebits, dailyDebits } = only(names, limits, "limits");
+  return {
+    minBalance: minBalance ?? undefined,
+    maxBalance: maxBalance ?? undefined,
+    blockDebits: optional(flag, blockDebits, "blockDebits"),
+    dailyDebits: dailyDebits ?? undefined,
+  };
+}
+
+/** Gathers a message's limits in one field. */
+function withLimits<T extends Limits>({ minBalance, maxBalance, blockDebits, dailyDebits, ...rest }: T) {
+  return { ...rest, limits: { minBalance, maxBalance, blockDebits: blockDebits ?? false, dailyDebits } };
+}
+
 export function fromAccount({ timestamp, state, ...rest }: pb.Account): Account {
-  return { ...rest, ...timestamped(timestamp), state: state as Account["state"] };
+  return { ...withLimits(rest), ...timestamped(timestamp), state: state as Account["state"] };
 }
 
 function toKey(key: TransferKey, field: string): TransferKey {
@@ -201,7 +218,12 @@ export function fromEntry(entry: pb.Entry): Entry {
 
 export function fromChange(change: feed.Change): Change {
   const effectiveAt = toBusinessDate(change.effectiveAt);
-  return { ...change, time: toDate(change.timestamp), effectiveAt, expiresAt: toExpiry(change.expiresAt) };
+  return {
+    ...withLimits(change),
+    time: toDate(change.timestamp),
+    effectiveAt,
+    expiresAt: toExpiry(change.expiresAt),
+  };
 }
 
 function toExpiry(timestamp: bigint | undefined): Date | undefined {

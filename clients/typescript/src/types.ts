@@ -186,7 +186,8 @@ export type Reason =
   | "exceeds_hold"
   | "too_many_captures"
   | "account_not_empty"
-  | "period_closed";
+  | "period_closed"
+  | "limit_exceeded";
 
 /** The ledger's final "no". To try again, use a new id. */
 export interface Decline {
@@ -248,6 +249,18 @@ export interface NewNamedAccount extends Partial<NewAccount> {
   name: string;
 }
 
+/** An account's limits. A write that would break one is declined, unless it is forced. */
+export interface Limits {
+  /** No debit or hold may take what is available below this. */
+  minBalance?: bigint;
+  /** No credit may take the balance above this. */
+  maxBalance?: bigint;
+  /** Whether every debit, hold and capture is declined. Credits go on. */
+  blockDebits?: boolean;
+  /** No debit or hold may take the day's debits, together with all that is held, above this. */
+  dailyDebits?: bigint;
+}
+
 /** An account at one moment. */
 export interface Account extends Required<Omit<NewAccount, "metadata">>, Timestamped {
   balance: bigint;
@@ -258,6 +271,9 @@ export interface Account extends Required<Omit<NewAccount, "metadata">>, Timesta
   name?: string;
   /** If it was read by name, or with details. */
   metadata?: string;
+  limits: Limits;
+  /** What its daily limit has counted today, if it has one. */
+  debitedToday?: bigint;
 }
 
 /** Balances at one moment. */
@@ -326,6 +342,7 @@ export interface Change extends Partial<TransferKey>, Details, Timestamped {
   force?: boolean;
   upTo?: boolean;
   through?: string;
+  limits: Limits;
 }
 
 export interface ChangePage {

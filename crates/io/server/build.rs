@@ -26,7 +26,19 @@ const SPARSE_MESSAGE: &str = "Change";
 /// Most tokens have no end, and their JSON then has no field for one.
 const TOKEN_MESSAGES: [&str; 2] = ["CreatedToken", "TokenHolder"];
 /// The optional numbers and flags that JSON leaves out when they are absent.
-const LEFT_OUT: &[&str] = &["payer", "account", "amount", "adjusted_at", "force", "up_to"];
+const LEFT_OUT: &[&str] = &[
+    "payer",
+    "account",
+    "amount",
+    "adjusted_at",
+    "force",
+    "up_to",
+    "min_balance",
+    "max_balance",
+    "block_debits",
+    "daily_debits",
+    "debited_today",
+];
 /// The fields that only gRPC has.
 const NOT_IN_JSON: &[&str] = &["continues", "numeric_cursor"];
 const DERIVE: &str = "#[derive(serde::Serialize, serde::Deserialize, utoipa::ToSchema)]";

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use tally_client::{
-    Account, AccountId, AccountName, AccountSpec, Change, Client, Currency, Error, Invalid,
-    NewAccount, Opened, State, Timestamp, TransferId, When,
+    Account, AccountId, AccountName, AccountSpec, Change, Client, Currency, Denial, Error, Invalid,
+    Limits, NewAccount, Opened, State, Timestamp, TransferId, When,
 };
 use tally_server::proto;
 
@@ -49,7 +49,7 @@ enum AccountCommand {
         #[arg(long, value_parser = parse_time)]
         at: Option<Timestamp>,
     },
-    /// Show an account's name, balance, state, credit limit and metadata
+    /// Show an account's name, balance, state, limits and metadata
     Show {
         #[arg(required_unless_present = "name")]
         account: Option<u64>,
@@ -78,6 +78,23 @@ enum AccountCommand {
         target: Target,
         /// In minor units
         credit_limit: i64,
+    },
+    /// Replace an account's limits. Any that is left out is removed. Amounts are in minor units
+    SetLimits {
+        #[command(flatten)]
+        target: Target,
+        /// No debit or hold may take what is available below this
+        #[arg(long)]
+        min_balance: Option<i64>,
+        /// No credit may take the balance above this
+        #[arg(long)]
+        max_balance: Option<i64>,
+        /// Decline every debit, hold and capture. Credits go on
+        #[arg(long)]
+        block_debits: bool,
+        /// No debit or hold may take the day's debits, together with all that is held, above this
+        #[arg(long)]
+        daily_debits: Option<i64>,
     },
     /// Replace an account's metadata
     SetMetadata {
@@ -144,6 +161,10 @@ impl Verb for Accounts {
             SetLimit { target, credit_limit } => {
                 change(target, Change::CreditLimit(credit_limit)).await
             }
+            SetLimits { target, min_balance, max_balance, block_debits, daily_debits } => {
+                let limits = Limits { min_balance, max_balance, block_debits, daily_debits };
+                change(target, Change::Limits(limits)).await
+            }
             SetMetadata { target, metadata } => change(target, Change::Metadata(metadata)).await,
         }
     }
@@ -176,7 +197,12 @@ async fn change(
     output: Output,
 ) -> anyhow::Result<()> {
     let (account, id) = (AccountId(target.account), id_or_random(target.id));
+    let may_lift = change.may_lift();
     let made = client.change_account(account, &id, change).await;
+    if may_lift && made == Err(Error::Denied(Denial::Forbidden)) {
+        let needs = "this needs a token that may change the account, and that is as high as any which set what it lifts";
+        return Err(anyhow::Error::from(Error::Denied(Denial::Forbidden)).context(needs));
+    }
     let receipt = made
         .map_err(|error| exit::of_write("change", &id, error))?
         .ok_or(missing(account, None))?;
@@ -200,9 +226,21 @@ async fn show(
         rows.add_row(["name", name.as_str()]);
         json["name"] = name.as_str().into();
     }
-    for name in
-        ["state", "currency", "balance", "available", "credit_limit", "allow_negative", "metadata"]
-    {
+    let names = [
+        "state",
+        "currency",
+        "balance",
+        "available",
+        "credit_limit",
+        "allow_negative",
+        "min_balance",
+        "max_balance",
+        "block_debits",
+        "daily_debits",
+        "debited_today",
+        "metadata",
+    ];
+    for name in names.into_iter().filter(|name| json.get(name).is_some()) {
         rows.add_row([
             name,
             &json[name].as_str().map_or_else(|| json[name].to_string(), String::from),

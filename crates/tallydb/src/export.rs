@@ -58,7 +58,7 @@ impl Verb for Export {
                     .await?;
             text.clear();
             let events = &page.events[..page.events.partition_point(|it| it.timestamp <= end)];
-            lines::write_events(client, events, &mut text).await?;
+            lines::write_events(client, events, end, &mut text).await?;
             out.print(&text)?;
             if page.through >= end {
                 break;

@@ -98,30 +98,35 @@ impl Verb for Import {
 }
 
 async fn replay(client: &Client, file: &mut ChangeFile, survey: &Survey) -> anyhow::Result<()> {
-    let Survey { writes, ref expiries, .. } = *survey;
-    file.rewind()?;
+    let Survey { writes, last, ref expiries, .. } = *survey;
     let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len}, {eta} left")?;
     let (bar, mut reported) = (ProgressBar::new(writes).with_style(style), Duration::ZERO);
-    let (mut holds, mut rounds) = (Holds::default(), Rounds::default());
-    while bar.position() < writes {
-        let (start, mut lines) = (file.offset(), 0);
-        let clock = Clock::read(client).await.map_err(unfinished)?;
-        let most = WINDOW_LINES.min(writes - bar.position());
-        while lines < most && file.offset() - start < WINDOW_BYTES {
-            let mut line = file.next_line()?.and_then(Result::ok).context(FILE_CHANGED)?;
-            holds.add(&mut line).context(FILE_CHANGED)?;
-            if let Some((hold, expiry)) = line.hold.as_mut().zip(expiries.get(&line.number)) {
-                hold.expiry = *expiry;
+    for (is_last_pass, end) in [(false, writes - last), (true, writes)] {
+        file.rewind()?;
+        let (mut holds, mut rounds) = (Holds::default(), Rounds::default());
+        while bar.position() < end {
+            let (start, mut lines) = (file.offset(), 0);
+            let clock = Clock::read(client).await.map_err(unfinished)?;
+            let most = WINDOW_LINES.min(end - bar.position());
+            while lines < most && file.offset() - start < WINDOW_BYTES {
+                let mut line = file.next_line()?.and_then(Result::ok).context(FILE_CHANGED)?;
+                if line.comes_last() != is_last_pass {
+                    continue;
+                }
+                holds.add(&mut line).context(FILE_CHANGED)?;
+                if let Some((hold, expiry)) = line.hold.as_mut().zip(expiries.get(&line.number)) {
+                    hold.expiry = *expiry;
+                }
+                rounds.add(line, clock.now());
+                lines += 1;
             }
-            rounds.add(line, clock.now());
-            lines += 1;
-        }
-        ensure!(!file.has_changed()?, FILE_CHANGED);
-        for round in rounds.take() {
-            send(client, clock, round, &bar).await?;
-            if bar.is_hidden() && bar.elapsed() >= reported + REPORT_INTERVAL {
-                reported = bar.elapsed();
-                eprintln!("tallydb: {} of {writes} changes", bar.position());
+            ensure!(!file.has_changed()?, FILE_CHANGED);
+            for round in rounds.take() {
+                send(client, clock, round, &bar).await?;
+                if bar.is_hidden() && bar.elapsed() >= reported + REPORT_INTERVAL {
+                    reported = bar.elapsed();
+                    eprintln!("tallydb: {} of {writes} changes", bar.position());
+                }
             }
         }
     }

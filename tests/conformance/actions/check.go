@@ -19,7 +19,7 @@ type Deeds struct {
 
 var actionOf = map[string]string{
 	"account_frozen": "freeze", "account_unfrozen": "unfreeze", "account_closed": "close",
-	"credit_limit_set": "set_credit_limit", "metadata_set": "set_metadata",
+	"credit_limit_set": "set_credit_limit", "metadata_set": "set_metadata", "limits_set": "set_limits",
 }
 
 // Check wants the last reading to tell of the deeds, every other page to be exactly its part of that

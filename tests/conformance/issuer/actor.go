@@ -109,6 +109,11 @@ func (a actor) act() {
 		a.submit(&Write{Verb: Unfreeze, Account: a.anyMember()})
 	case roll < 90:
 		a.submit(&Write{Verb: Limit, Account: a.anyMember(), Value: 10 * a.Int63n(3)})
+	case roll < 91:
+		account := a.anyMember()
+		a.submit(&Write{Verb: Restrict, Account: account, Limits: a.someLimits()})
+		time.Sleep(time.Duration(a.Intn(400)) * time.Millisecond)
+		a.submit(&Write{Verb: Restrict, Account: account, Limits: &Limits{}})
 	default:
 		a.resend()
 	}

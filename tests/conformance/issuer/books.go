@@ -103,6 +103,8 @@ type entry struct {
 type account struct {
 	balance, limit int64
 	state          string
+	limits         Limits
+	debited        map[Day]int64 // under its daily limit
 	byDay          map[Day]int64
 	entries        []entry
 	holds          map[*hold]bool // that may still be in force
@@ -157,6 +159,9 @@ func (b *books) effect(f *fate) (amounts, spent sums) {
 	switch {
 	case f.UpTo:
 		moved := b.available(f.Legs[0].Account, f.Timestamp)
+		if room := b.room(f.Legs[0].Account, f.Timestamp, 0); room < moved {
+			moved = room
+		}
 		if moved < 0 {
 			moved = 0
 		}
@@ -207,6 +212,9 @@ func (b *books) obstacles(f *fate) map[obstacle]bool {
 		}
 		if isDebited && id != bank && !f.Force && b.available(id, f.Timestamp)+spent[id] < -a.limit {
 			reasons[obstacle{"insufficient_funds", id}] = true
+		}
+		if !f.Force && b.exceedsLimit(f, id, amounts, spent) {
+			reasons[obstacle{"limit_exceeded", id}] = true
 		}
 	}
 	if f.Verb != ClosePeriod && f.Day != "" && f.Day <= b.closedThrough {
@@ -330,6 +338,8 @@ func (b *books) apply(f *fate, amounts sums, expiresAt int64) {
 		b.account(f.Account).state = "open"
 	case Limit:
 		b.account(f.Account).limit = f.Value
+	case Restrict:
+		b.account(f.Account).restrict(*f.Limits)
 	case Close:
 		b.post(f, change)
 		b.account(f.Account).state = "closed"
@@ -349,6 +359,13 @@ func (b *books) post(f *fate, transfer Item) {
 	day := f.Day
 	if day == "" {
 		day = dayOf(f.Timestamp, b.zone)
+	}
+	moved := sumsOf(transfer.Legs)
+	for id, a := range b.accounts {
+		if a.limits.DailyDebits != nil {
+			_, debits := f.sides(id, moved)
+			a.debited[dayOf(f.Timestamp, b.zone)] += debits
+		}
 	}
 	for _, leg := range transfer.Legs {
 		a := b.account(leg.Account)

@@ -163,3 +163,35 @@ func TestFalseDeclines(t *testing.T) {
 		}
 	}
 }
+
+func TestPlantedBreachesOfLimits(t *testing.T) {
+	alice, shop, least, most, daily := member(0, 0), member(1, 0), int64(10), int64(100), int64(60)
+	sound := func() *story {
+		s := &story{named: map[string]*Op{}}
+		s.write("committed", Write{Verb: Restrict, ID: "limits", Account: alice, Limits: &Limits{&least, &most, false, &daily}})
+		s.write("committed", Write{Verb: Pay, ID: "fund", Legs: between(bank, alice, 100)})
+		held := s.write("held", Write{Verb: Hold, ID: "hold", Legs: between(alice, shop, 30), Value: 50})
+		held.ExpiresAt = held.Timestamp + 50*tick
+		s.write("committed", Write{Verb: Pay, ID: "pay", Legs: between(alice, shop, 20)})
+		declined := s.write("declined", Write{Verb: Pay, ID: "more", Legs: between(alice, shop, 11)})
+		declined.Reason, declined.Blamed = "limit_exceeded", alice
+		s.write("committed", Write{Verb: Pay, ID: "sweep", Legs: between(alice, shop, 99), UpTo: true}).Amount = 10
+		s.write("captured", Write{Verb: Capture, ID: "bill", Hold: "hold", Legs: between(alice, shop, 30)})
+		return s
+	}
+	if found := sound().judge(); len(found) > 0 {
+		t.Fatalf("a sound history has %v", found)
+	}
+	for name, anomaly := range map[string]anomaly{
+		"a balance above the greatest":   {check.Decisions, "fund", func(op *Op) { op.Write.Legs = between(bank, alice, 101) }},
+		"a debit that ignores a hold":    {check.Decisions, "pay", func(op *Op) { op.Write.Legs = between(alice, shop, 31) }},
+		"a decline that fitted":          {check.Decisions, "more", func(op *Op) { op.Write.Legs = between(alice, shop, 10) }},
+		"a sweep past the daily limit":   {check.Sweeps, "sweep", func(op *Op) { op.Receipt.Amount = 40 }},
+		"a capture of a blocked account": {check.Holds, "limits", func(op *Op) { op.Write.Limits.BlockDebits = true }},
+	} {
+		s := sound()
+		if anomaly.plant(s.named[anomaly.in]); !s.judge().Has(anomaly.broken) {
+			t.Errorf("%s went unnoticed", name)
+		}
+	}
+}

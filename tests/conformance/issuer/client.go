@@ -65,6 +65,8 @@ func (w Write) fields(more body) body {
 		fields["final"] = false
 	} else if w.Verb == Limit {
 		fields["credit_limit"] = w.Value
+	} else if w.Verb == Restrict {
+		w.Limits.addTo(fields)
 	}
 	return fields
 }
@@ -73,7 +75,7 @@ func (w Write) fields(more body) body {
 var methods = map[Verb][2]string{
 	Pay: {"CreateTransfer", "create_transfer"}, Hold: {"PlaceHold", "place_hold"}, Adjust: {"AdjustHold", "adjust_hold"},
 	Capture: {"CaptureHold", "capture_hold"}, Void: {"VoidHold", "void_hold"}, Freeze: {"FreezeAccount"}, Unfreeze: {"UnfreezeAccount"},
-	Limit: {"SetCreditLimit"}, Close: {"CloseAccount", "close_account"}, ClosePeriod: {"ClosePeriod", "close_period"},
+	Limit: {"SetCreditLimit"}, Restrict: {"SetLimits", "set_limits"}, Close: {"CloseAccount", "close_account"}, ClosePeriod: {"ClosePeriod", "close_period"},
 }
 
 func (w Write) call() load.Call {

@@ -1,5 +1,5 @@
 // Package issuer checks what a card issuer does: adjusted and over-captured holds, disputes, forced postings, sweeps,
-// business dates and closed periods, tags, legs by name, and long ordered batches.
+// limits, business dates and closed periods, tags, legs by name, and long ordered batches.
 //
 // Circles of poor accounts do all of that at once. Check then replays the outcomes in the order of their
 // timestamps, and judges each outcome and each read by the books as they then stood.
@@ -25,6 +25,7 @@ const (
 	Freeze      Verb = "freeze"
 	Unfreeze    Verb = "unfreeze"
 	Limit       Verb = "credit_limit"
+	Restrict    Verb = "limits"
 	Close       Verb = "close"
 	ClosePeriod Verb = "close period"
 )
@@ -55,6 +56,7 @@ type Write struct {
 	Legs     []api.Leg     `json:",omitempty"` // a capture with none takes the rest, and is sent with no id
 	Value    int64         `json:",omitempty"` // a hold's milliseconds, or a limit
 	Reverses *api.Identity `json:",omitempty"` // a transfer of two legs
+	Limits   *Limits       `json:",omitempty"`
 	SweepTo  uint64        `json:",omitempty"`
 	Day      Day           `json:",omitempty"`
 	DatedAt  int64         `json:",omitempty"` // the start of its day, if that is sent in the day's place

@@ -147,6 +147,7 @@ var issuersAnswers = [][2]string{
 	{"adjust", "adjusted"}, {"adjust", "insufficient_funds"}, {"adjust", "hold_expired"}, {"capture", "exceeds_hold"},
 	{"over-capture", "captured"}, {"over-capture", "insufficient_funds"}, {"forced pay", "committed"}, {"forced capture", "captured"},
 	{"sweep", "committed"}, {"close", "committed"}, {"pay", "account_closed"},
+	{"limits", "committed"}, {"pay", "limit_exceeded"},
 	{"read tag", "answered"}, {"read audit by prefix", "answered"}, {"read trial balance", "answered"},
 	{"close period", "committed"}, {"pay", "period_closed"}, {"dated account", "answered"},
 	{"reversing hold", "held"}, {"reversing hold", "exceeds_original"},

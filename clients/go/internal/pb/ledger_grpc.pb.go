@@ -71,6 +71,7 @@ const (
 	Ledger_UnfreezeAccount_FullMethodName     = "/tallydb.v1.Ledger/UnfreezeAccount"
 	Ledger_CloseAccount_FullMethodName        = "/tallydb.v1.Ledger/CloseAccount"
 	Ledger_SetCreditLimit_FullMethodName      = "/tallydb.v1.Ledger/SetCreditLimit"
+	Ledger_SetLimits_FullMethodName           = "/tallydb.v1.Ledger/SetLimits"
 	Ledger_SetMetadata_FullMethodName         = "/tallydb.v1.Ledger/SetMetadata"
 	Ledger_GetMetadata_FullMethodName         = "/tallydb.v1.Ledger/GetMetadata"
 	Ledger_ClosePeriod_FullMethodName         = "/tallydb.v1.Ledger/ClosePeriod"
@@ -125,12 +126,15 @@ type LedgerClient interface {
 	ListHolds(ctx context.Context, in *ListHoldsRequest, opts ...grpc.CallOption) (*HoldPage, error)
 	// Has every transfer, hold and capture that touches an account declined.
 	FreezeAccount(ctx context.Context, in *ChangeStateRequest, opts ...grpc.CallOption) (*Receipt, error)
-	// Undoes a freeze.
+	// Undoes a freeze. That is `forbidden` to a lower role than any that set or repeated the freeze, and to a
+	// confined token if an unconfined one did.
 	UnfreezeAccount(ctx context.Context, in *ChangeStateRequest, opts ...grpc.CallOption) (*Receipt, error)
 	// Closes an account for good, if it has nothing held, and its balance is zero or is swept away.
 	CloseAccount(ctx context.Context, in *ChangeStateRequest, opts ...grpc.CallOption) (*Receipt, error)
 	// Sets how far an account may be overdrawn.
 	SetCreditLimit(ctx context.Context, in *SetCreditLimitRequest, opts ...grpc.CallOption) (*Receipt, error)
+	// Replaces an account's limits. Loosening one is `forbidden` as undoing a freeze is.
+	SetLimits(ctx context.Context, in *SetLimitsRequest, opts ...grpc.CallOption) (*Receipt, error)
 	// Replaces an account's metadata.
 	SetMetadata(ctx context.Context, in *SetMetadataRequest, opts ...grpc.CallOption) (*Receipt, error)
 	// Reads an account's metadata, now or at a past timestamp.
@@ -374,6 +378,15 @@ func (c *ledgerClient) SetCreditLimit(ctx context.Context, in *SetCreditLimitReq
 	return out, nil
 }
 
+func (c *ledgerClient) SetLimits(ctx context.Context, in *SetLimitsRequest, opts ...grpc.CallOption) (*Receipt, error) {
+	out := new(Receipt)
+	err := c.cc.Invoke(ctx, Ledger_SetLimits_FullMethodName, in, out, opts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) SetMetadata(ctx context.Context, in *SetMetadataRequest, opts ...grpc.CallOption) (*Receipt, error) {
 	out := new(Receipt)
 	err := c.cc.Invoke(ctx, Ledger_SetMetadata_FullMethodName, in, out, opts...)
@@ -458,12 +471,15 @@ type LedgerServer interface {
 	ListHolds(context.Context, *ListHoldsRequest) (*HoldPage, error)
 	// Has every transfer, hold and capture that touches an account declined.
 	FreezeAccount(context.Context, *ChangeStateRequest) (*Receipt, error)
-	// Undoes a freeze.
+	// Undoes a freeze. That is `forbidden` to a lower role than any that set or repeated the freeze, and to a
+	// confined token if an unconfined one did.
 	UnfreezeAccount(context.Context, *ChangeStateRequest) (*Receipt, error)
 	// Closes an account for good, if it has nothing held, and its balance is zero or is swept away.
 	CloseAccount(context.Context, *ChangeStateRequest) (*Receipt, error)
 	// Sets how far an account may be overdrawn.
 	SetCreditLimit(context.Context, *SetCreditLimitRequest) (*Receipt, error)
+	// Replaces an account's limits. Loosening one is `forbidden` as undoing a freeze is.
+	SetLimits(context.Context, *SetLimitsRequest) (*Receipt, error)
 	// Replaces an account's metadata.
 	SetMetadata(context.Context, *SetMetadataRequest) (*Receipt, error)
 	// Reads an account's metadata, now or at a past timestamp.
@@ -553,6 +569,9 @@ func (UnimplementedLedgerServer) CloseAccount(context.Context, *ChangeStateReque
 }
 func (UnimplementedLedgerServer) SetCreditLimit(context.Context, *SetCreditLimitRequest) (*Receipt, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method SetCreditLimit not implemented")
+}
+func (UnimplementedLedgerServer) SetLimits(context.Context, *SetLimitsRequest) (*Receipt, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method SetLimits not implemented")
 }
 func (UnimplementedLedgerServer) SetMetadata(context.Context, *SetMetadataRequest) (*Receipt, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method SetMetadata not implemented")
@@ -1029,6 +1048,24 @@ func _Ledger_SetCreditLimit_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_SetLimits_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetLimitsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).SetLimits(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_SetLimits_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).SetLimits(ctx, req.(*SetLimitsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_SetMetadata_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetMetadataRequest)
 	if err := dec(in); err != nil {
@@ -1207,6 +1244,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetCreditLimit",
 			Handler:    _Ledger_SetCreditLimit_Handler,
+		},
+		{
+			MethodName: "SetLimits",
+			Handler:    _Ledger_SetLimits_Handler,
 		},
 		{
 			MethodName: "SetMetadata",

@@ -19,6 +19,7 @@ from ._types import (
     ChangePage,
     Entry,
     Leg,
+    Limits,
     Moment,
     Receipt,
     RecordedHold,
@@ -97,6 +98,9 @@ class AsyncClient(BaseClient):
 
     async def set_credit_limit(self, account: int, id: str, credit_limit: int) -> Receipt:
         return await self._run(calls.set_credit_limit(account, id, credit_limit))
+
+    async def set_limits(self, account: int, id: str, limits: Limits) -> Receipt:
+        return await self._run(calls.set_limits(account, id, limits))
 
     async def set_metadata(self, account: int, id: str, metadata: str | None) -> Receipt:
         return await self._run(calls.change_account("set_metadata", account, id, metadata=metadata))

@@ -38,6 +38,7 @@ from ._types import (
     AuditGroup,
     ChangePage,
     Leg,
+    Limits,
     Moment,
     Receipt,
     RecordedHold,
@@ -223,6 +224,19 @@ def close_account(account: int, id: str, sweep_to: int | None) -> Call[Receipt]:
 @_checked
 def set_credit_limit(account: int, id: str, credit_limit: int) -> Call[Receipt]:
     return change_account("set_credit_limit", account, id, credit_limit=to_integer(credit_limit))
+
+
+@_checked
+def set_limits(account: int, id: str, limits: Limits) -> Call[Receipt]:
+    return change_account(
+        "set_limits",
+        account,
+        id,
+        min_balance=to_optional_integer(limits.min_balance),
+        max_balance=to_optional_integer(limits.max_balance),
+        block_debits=to_flag(limits.block_debits),
+        daily_debits=to_optional_integer(limits.daily_debits),
+    )
 
 
 @_checked

@@ -17,6 +17,7 @@ from ._types import (
     ChangePage,
     Entry,
     Leg,
+    Limits,
     Moment,
     Receipt,
     RecordedHold,
@@ -95,7 +96,7 @@ class Client(BaseClient):
         return self._run(calls.change_account("freeze_account", account, id))
 
     def unfreeze_account(self, account: int, id: str) -> Receipt:
-        """Ends a freeze."""
+        """Ends a freeze. That takes a role as high as any that set or repeated it."""
         return self._run(calls.change_account("unfreeze_account", account, id))
 
     def close_account(self, account: int, id: str, *, sweep_to: int | None = None) -> Receipt:
@@ -105,6 +106,10 @@ class Client(BaseClient):
     def set_credit_limit(self, account: int, id: str, credit_limit: int) -> Receipt:
         """Sets how far below zero the account may go."""
         return self._run(calls.set_credit_limit(account, id, credit_limit))
+
+    def set_limits(self, account: int, id: str, limits: Limits) -> Receipt:
+        """Replaces the account's limits. To loosen one takes a role as high as the one that set it."""
+        return self._run(calls.set_limits(account, id, limits))
 
     def set_metadata(self, account: int, id: str, metadata: str | None) -> Receipt:
         """Replaces the account's metadata, or with None clears it."""

@@ -14,6 +14,7 @@ from ._types import (
     Decline,
     Entry,
     Leg,
+    Limits,
     Moment,
     Reason,
     Receipt,
@@ -26,6 +27,7 @@ from ._types import (
 )
 
 LAST_TIMESTAMP = 2**63 - 1
+_NO_LIMITS = Limits()
 
 
 def to_timestamp(moment: Moment | None) -> int | None:
@@ -178,6 +180,11 @@ def _details(message: Any) -> dict[str, Any]:
     }
 
 
+def _limits(it: Any) -> Limits:
+    amounts = {name: optional(it, name) for name in ("min_balance", "max_balance", "daily_debits")}
+    return Limits(block_debits=it.block_debits, **amounts)
+
+
 def from_account(it: Any) -> Account:
     return Account(
         it.timestamp,
@@ -190,6 +197,8 @@ def from_account(it: Any) -> Account:
         it.state,
         optional(it, "name"),
         optional(it, "metadata"),
+        _limits(it),
+        optional(it, "debited_today"),
     )
 
 
@@ -220,6 +229,7 @@ def from_change(it: Any) -> Change:
         force=it.force,
         up_to=it.up_to,
         through=optional(it, "through", date.fromisoformat),
+        limits=_limits(it) if it.kind == "limits_set" else _NO_LIMITS,
         **_details(it),
         **{name: optional(it, name) for name in plain},
     )

@@ -114,6 +114,7 @@ class Reason(StrEnum):
     TOO_MANY_CAPTURES = "too_many_captures"
     ACCOUNT_NOT_EMPTY = "account_not_empty"
     PERIOD_CLOSED = "period_closed"
+    LIMIT_EXCEEDED = "limit_exceeded"
     OTHER = "other"
     """A reason that is newer than this library."""
 
@@ -173,6 +174,20 @@ class RecordedHold:
     """As in its receipt."""
 
 
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Limits:
+    """An account's limits. A write that would break one is declined, unless it is forced."""
+
+    min_balance: int | None = None
+    """No debit or hold may take what is available below this."""
+    max_balance: int | None = None
+    """No credit may take the balance above this."""
+    block_debits: bool = False
+    """Whether every debit, hold and capture is declined. Credits go on."""
+    daily_debits: int | None = None
+    """No debit or hold may take the day's debits, together with all that is held, above this."""
+
+
 @dataclass(frozen=True, slots=True)
 class Account(Timestamped):
     """An account at one moment."""
@@ -189,6 +204,9 @@ class Account(Timestamped):
     """Unless it was read by number and without details."""
     metadata: str | None = None
     """If it was read by name, or with details."""
+    limits: Limits = Limits()
+    debited_today: int | None = None
+    """What its daily limit has counted today, if it has one."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -280,6 +298,7 @@ class Change(Timestamped):
     force: bool = False
     up_to: bool = False
     through: date | None = None
+    limits: Limits = Limits()
 
 
 @dataclass(frozen=True, slots=True)

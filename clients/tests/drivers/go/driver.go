@@ -48,6 +48,7 @@ type request struct {
 	Day, AfterDay, EffectiveDay                      tallydb.Day
 	Depth                                            uint32
 	CreditLimit                                      int64
+	Limits                                           tallydb.Limits
 	SweepTo                                          *uint64
 	Over, Force, Digest                              bool
 	EffectiveAt                                      time.Time
@@ -114,6 +115,8 @@ func run(r request) (any, error) {
 		return client.CloseAccount(ctx, r.Account, r.ID, r.SweepTo)
 	case "setCreditLimit":
 		return client.SetCreditLimit(ctx, r.Account, r.ID, r.CreditLimit)
+	case "setLimits":
+		return client.SetLimits(ctx, r.Account, r.ID, r.Limits)
 	case "setMetadata":
 		return client.SetMetadata(ctx, r.Account, r.ID, r.Metadata)
 	case "closePeriod":

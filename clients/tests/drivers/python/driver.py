@@ -8,6 +8,7 @@ import dataclasses
 import inspect
 import json
 import os
+import re
 import sys
 import time
 import traceback
@@ -102,6 +103,9 @@ def start(r):
             return client.close_account(r["account"], r["id"], sweep_to=r.get("sweepTo"))
         case "setCreditLimit":
             return client.set_credit_limit(r["account"], r["id"], r["creditLimit"])
+        case "setLimits":
+            limits = {re.sub("([A-Z])", r"_\1", name).lower(): it for name, it in r["limits"].items()}
+            return client.set_limits(r["account"], r["id"], tallydb.Limits(**limits))
         case "setMetadata":
             return client.set_metadata(r["account"], r["id"], r.get("metadata"))
         case "closePeriod":

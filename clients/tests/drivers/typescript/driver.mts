@@ -64,6 +64,8 @@ async function run(r: any): Promise<unknown> {
       return client.closeAccount(r.account, r.id, { ...options, sweepTo: r.sweepTo });
     case "setCreditLimit":
       return client.setCreditLimit(r.account, r.id, creditLimit, options);
+    case "setLimits":
+      return client.setLimits(r.account, r.id, r.limits, options);
     case "setMetadata":
       return client.setMetadata(r.account, r.id, metadata ?? null, options);
     case "closePeriod":

@@ -3,7 +3,8 @@
 use std::{fmt, str::FromStr};
 
 use tally_types::{
-    Action, DataRequest, Expect, Head, Op, Refusal, Request, Response, Row, Timestamp, Value, When,
+    Action, DataRequest, Expect, Head, Limits, Op, Refusal, Request, Response, Row, Timestamp,
+    Value, When,
 };
 
 use crate::{AccountId, Difference, Error, Invalid, keys};
@@ -215,6 +216,10 @@ pub struct Account {
     pub balance: i64,
     /// The balance, less the holds in force.
     pub available: i64,
+    /// Its limits.
+    pub limits: Limits,
+    /// If it has a daily limit, what has been debited today, since that limit was set.
+    pub debited_today: Option<i64>,
 }
 
 impl Account {
@@ -247,6 +252,7 @@ impl Account {
     #[inline]
     pub fn from_row(id: AccountId, row: &Row, at: Timestamp) -> Result<Self, Error> {
         let (currency, state) = parse_row_value(&row.value)?;
+        let limits = row.restraints().map(|it| it.limits).unwrap_or_default();
         Ok(Self {
             id,
             currency,
@@ -258,6 +264,11 @@ impl Account {
                 .unreserved(at)
                 .and_then(|it| it.try_into().ok())
                 .ok_or(Error::Unintelligible)?,
+            limits,
+            debited_today: limits
+                .daily_debits
+                .and(row.restraints())
+                .map(|it| it.debited(at).try_into().unwrap_or(i64::MAX)),
         })
     }
 }

@@ -19,8 +19,8 @@
 
 use serde::{Deserialize, Serialize};
 use tally_types::{
-    Action, Contents, DIRECTORY_PREFIX, DataRequest, DirectoryRequest, Duty, Expect, Key, NodeId,
-    Op, Order, Position, RangeRequest, Request, Span, Timestamp, Value, Version, wire,
+    Action, Contents, DIRECTORY_PREFIX, DataRequest, DirectoryRequest, Duty, Expect, Key, Limits,
+    NodeId, Op, Order, Position, RangeRequest, Request, Span, Timestamp, Value, Version, wire,
 };
 
 use crate::{
@@ -212,6 +212,9 @@ impl Operation {
                 Change::Close => ("close", format!("id {id}")),
                 Change::CloseInto(to) => ("close", format!("sweeping to {to}, id {id}")),
                 Change::CreditLimit(limit) => ("set_credit_limit", format!("to {limit}, id {id}")),
+                Change::Limits(limits) => {
+                    ("set_limits", format!("{}, id {id}", describe_limits(limits)))
+                }
                 Change::Metadata(_) => ("set_metadata", format!("id {id}")),
             },
             Self::OpenUnlimited(_) | Self::Open { credit_limit: None, .. } => {
@@ -260,6 +263,18 @@ impl Operation {
         let action = Action::Put { value, minimum: 0 };
         Op { key: self.key(actor, nonce), expect: Expect::Absent, action }
     }
+}
+
+fn describe_limits(limits: &Limits) -> String {
+    let Limits { min_balance, max_balance, block_debits, daily_debits } = *limits;
+    let amounts = [
+        ("min_balance", min_balance),
+        ("max_balance", max_balance),
+        ("daily_debits", daily_debits),
+    ];
+    let amounts = amounts.into_iter().filter_map(|(name, it)| Some(format!("{name} {}", it?)));
+    let all = Vec::from_iter(amounts.chain(block_debits.then(|| "block_debits".into())));
+    if all.is_empty() { "none".into() } else { all.join(", ") }
 }
 
 fn describe_order(order: &Order) -> (&'static str, String) {

@@ -7,13 +7,15 @@
 //! |---|---|
 //! | `init` | If it is given a zone, before the cluster first serves |
 //! | An import | Before an export's first line, in books that are empty |
-//! | Whoever first dates a write or closes a period | In books that still have none, which thereby stay in UTC |
+//! | Whoever first dates a write, closes a period or sets a daily limit | In books that still have none, which thereby stay in UTC |
 //!
 //! See `journal/time-zone.md`.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tally_types::{
-    Action, DataRequest, Expect, Op, Refusal, Request, Response, Timestamp, Value, When, wire,
+    Action, DataRequest, Days, Expect, Op, Refusal, Request, Response, Timestamp, Value, When, wire,
 };
 
 use crate::{BusinessDate, Day, Error, Invalid, ids::check_label, keys};
@@ -106,6 +108,21 @@ impl Calendar {
         let begun =
             [in_utc + 1, in_utc].into_iter().find(|day| self.first_nanosecond(*day) <= moment);
         Day(begun.unwrap_or(in_utc.saturating_sub(1))).min(Day::LAST)
+    }
+
+    /// The starts of its days from 2020 on, for a row that has a daily limit. No commit is older.
+    pub fn days(&self) -> Days {
+        const FIRST: u32 = 18_262;
+        let near =
+            self.offsets.iter().filter_map(|(from, _)| u32::try_from(from / SECONDS_PER_DAY).ok());
+        let near = near.flat_map(|day| day.saturating_sub(1)..=day.saturating_add(2));
+        let days = BTreeSet::from_iter(near.chain([FIRST]));
+        let mut changes = Vec::from_iter(days.range(FIRST..=Day::LAST.0).map(|day| {
+            let number = i64::from(*day);
+            (number, (number * SECONDS_PER_DAY - self.first_second(*day)) as i32)
+        }));
+        changes.dedup_by_key(|(_, offset)| *offset);
+        Days::new(changes, Day::LAST.0.into())
     }
 
     /// The moment that a date stands for, and its day unless that is its day in UTC. A write stores those two.

@@ -9,6 +9,8 @@
 //! An imported hold or adjustment has an [`ImportedLife`]. So a hold can wait for its later lines, while retries are told
 //! its first expiry.
 //!
+//! An imported [freeze or limit](restriction) brings its guards and its day's debits.
+//!
 //! The [`Origin`] keeps the books to one export.
 
 mod origin;
@@ -16,14 +18,14 @@ mod origin;
 use std::collections::BTreeSet;
 
 use tally_types::{
-    Action, DataRequest, Expect, Key, Op, Outcome, Record, Refusal, Request, Timestamp,
+    Action, DataRequest, Expect, Key, Op, Outcome, Record, Refusal, Request, Standing, Timestamp,
     Transaction, Value,
 };
 
 pub use self::origin::{Origin, Source};
 pub use crate::memo::ImportedLife;
 use crate::{
-    AccountId, Adjustment, Error, HoldEnding, Invalid, Placed, Transfer, batch,
+    AccountId, Adjustment, Amendment, Error, HoldEnding, Invalid, Placed, Transfer, batch,
     keys::{self, Step},
     memo::{self, Memo},
     write::Write,
@@ -148,6 +150,36 @@ pub fn capped_sweep(sweep: &Transfer, most: i64) -> Request {
     DataRequest::Commit(sweep.transaction().measured(most, Timestamp::MAX).into()).into()
 }
 
+/// The request for an `amendment` that freezes an account or sets its limits, and leaves it with the `standing` that it had in the
+/// other books. Limits are imported last, so they pass a closed account.
+pub fn restriction(amendment: &Amendment, standing: Standing) -> Request {
+    DataRequest::Commit(with_standing(amendment.transaction(), standing).into()).into()
+}
+
+fn with_standing(mut transaction: Transaction, standing: Standing) -> Transaction {
+    if let Some(Op { expect, action: Action::Restrict(restriction), .. }) =
+        transaction.ops.first_mut()
+    {
+        restriction.imported = Some(standing);
+        if let Expect::OtherThan(_) = expect {
+            *expect = Expect::Anything;
+        }
+    }
+    transaction
+}
+
+/// The standing that a transaction brings, if it is such a request's.
+#[inline]
+fn standing_in(transaction: &Transaction) -> Option<Standing> {
+    let Action::Restrict(restriction) = &transaction.ops.first()?.action else { return None };
+    restriction.imported
+}
+
+/// The transaction that a record's key and memo stand for.
+fn as_asked(transaction: &Transaction) -> Option<Transaction> {
+    Write::of(&transaction.id, &transaction.memo).ok()?.transaction()
+}
+
 /// The sweep of a closing, given the sweep of all there is between the same accounts.
 pub fn closing_sweep(sweep: Transfer) -> Result<Transfer, Invalid> {
     sweep.sweeping(true)
@@ -192,15 +224,21 @@ pub fn is_imported(transaction: &Transaction) -> bool {
         })
 }
 
-/// Whether it is a decline or a capped sweep, whose operations are not those that its memo stands for.
+/// Whether it is a decline, a capped sweep or a restriction, whose operations are not those that its memo stands for.
 #[inline]
 pub(crate) fn has_other_ops(transaction: &Transaction) -> bool {
-    transaction.given_refusal().is_some() || uncapped(transaction).is_some()
+    transaction.given_refusal().is_some()
+        || standing_in(transaction).is_some()
+        || uncapped(transaction).is_some()
 }
 
 /// The ordinary request whose [premises](crate::Premise) such a write has, if there is one.
 pub(crate) fn ordinary(transaction: &Transaction) -> Option<Request> {
-    Some(DataRequest::Commit(uncapped(transaction)?.0.transaction().into()).into())
+    let ordinary = match standing_in(transaction) {
+        Some(_) => as_asked(transaction)?,
+        None => uncapped(transaction)?.0.transaction(),
+    };
+    Some(DataRequest::Commit(ordinary.into()).into())
 }
 
 /// Checks that such a write is, byte for byte, what this module builds. A capped sweep must be one that `admit_ordinary` passes.
@@ -215,6 +253,9 @@ pub(crate) fn admit(
                 claims.filter_map(|op| Some((op.key.clone(), op.action.claimed_memo()?.clone())));
             let own = (transaction.id.clone(), transaction.memo.clone());
             Decline::new(outcome, claims.chain([own]).collect())?.transaction()
+        }
+        None if let Some(standing) = standing_in(transaction) => {
+            with_standing(as_asked(transaction).ok_or_else(memo::malformed)?, standing)
         }
         None => {
             let (mut sweep, most) = uncapped(transaction).ok_or_else(memo::malformed)?;

@@ -47,7 +47,8 @@
 //! | A [reversal](Transfer::reversing) | A transfer that also spends from its original's allowances |
 //! | [`AtomicBatch`] | One transaction, which gives its outcome to the ids of all its transfers |
 //! | [`Sequence`] | One transaction, whose transfers each get a timestamp of their own |
-//! | [`Amendment`] | A transaction that sets an account's state, minimum or metadata |
+//! | [`Amendment`] | A transaction that sets an account's state, minimum, limits or metadata |
+//! | [`Limits`] | Restraints in the account's row, which every operation on that meets |
 //! | [`actions`] | A row for each, which names its caller |
 //! | [`Statement`] | A row's versions |
 //! | [Business dates](dates) | A counter for each account and day, which only dated transfers add to |
@@ -181,5 +182,6 @@ pub use receipt::*;
 pub use sequence::{Sequence, Sequenced};
 pub use statement::*;
 pub use tag::{MAX_TAGS, Posting, Tag, Tagged};
+pub use tally_types::Limits;
 pub use tenant::{Access, Census, Clash, CommitIds, Given, Namespaces, Tenant};
 pub use transfer::*;

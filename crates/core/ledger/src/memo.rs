@@ -10,11 +10,11 @@ mod fields;
 pub(crate) mod general;
 mod transfer;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use tally_types::{Timestamp, Value, wire};
+use tally_types::{Days, Timestamp, Value, wire};
 
 pub use self::fields::{CaptureOptions, Change, ImportedLife, OpeningTerms};
 pub(crate) use self::{
@@ -41,6 +41,8 @@ pub(crate) enum Memo<'a> {
     Change {
         currency: String,
         change: Change,
+        /// When the account's days end, if the change gives it a daily limit.
+        days: Option<Arc<Days>>,
     },
     Opening(OpeningMemo),
     Period(Day),
@@ -65,6 +67,7 @@ enum Special {
     ImportedHold { lasts: Duration, transfer: Value, first_expiry: Timestamp },
     ImportedAdjustment { memo: AdjustmentMemo, life: ImportedLife },
     EndingOn(EndingMemo, Option<Adjusted>, CaptureOptions, Day),
+    ChangeWithDays { currency: String, change: Change, days: Arc<Days> },
 }
 
 impl<'a> Memo<'a> {
@@ -92,7 +95,10 @@ impl<'a> Memo<'a> {
             }
             Special::Adjustment(memo) => Self::Adjustment(memo, None),
             Special::ImportedAdjustment { memo, life } => Self::Adjustment(memo, Some(life)),
-            Special::Change { currency, change } => Self::Change { currency, change },
+            Special::Change { currency, change } => Self::Change { currency, change, days: None },
+            Special::ChangeWithDays { currency, change, days } => {
+                Self::Change { currency, change, days: Some(days) }
+            }
             Special::Opening(memo) => Self::Opening(memo),
             Special::Period(through) => Self::Period(through),
             Special::Pointer { payer, is_backfilled } => {
@@ -120,7 +126,10 @@ impl<'a> Memo<'a> {
             },
             Self::Adjustment(memo, None) => Special::Adjustment(memo),
             Self::Adjustment(memo, Some(life)) => Special::ImportedAdjustment { memo, life },
-            Self::Change { currency, change } => Special::Change { currency, change },
+            Self::Change { currency, change, days: None } => Special::Change { currency, change },
+            Self::Change { currency, change, days: Some(days) } => {
+                Special::ChangeWithDays { currency, change, days }
+            }
             Self::Opening(memo) => Special::Opening(memo),
             Self::Period(through) => Special::Period(through),
             Self::Pointer { payer, is_backfilled } => {

@@ -81,7 +81,10 @@ impl Premise {
 
     /// Whether it rests on the books' calendar, which they must then have for good.
     pub fn needs_calendar(&self) -> bool {
-        matches!(self.0, Assumed::Date(..) | Assumed::Period(_))
+        match &self.0 {
+            Assumed::Amendment(amendment) => amendment.change().needs_calendar(),
+            other => matches!(other, Assumed::Date(..) | Assumed::Period(_)),
+        }
     }
 
     /// Whether the books' `calendar` alone bears it out.
@@ -154,7 +157,7 @@ impl Premise {
                 };
                 // Only the account's terms matter, so it is read as if all its holds had expired.
                 let account = Account::from_row(amendment.account(), &row, Timestamp::MAX);
-                account.is_ok_and(|it| amendment.suits(&it))
+                account.is_ok_and(|it| amendment.suits(&it, calendar))
             }
             Assumed::Reversal(reversal) => {
                 let found = Transfer::found(&original_of(reversal).id, response).ok().flatten();

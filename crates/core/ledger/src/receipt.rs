@@ -73,6 +73,8 @@ pub enum Reason {
     BatchDeclined,
     /// It is dated on a day that has been closed. The account is the payer.
     PeriodClosed,
+    /// It would break one of the account's [limits](tally_types::Limits).
+    LimitExceeded,
 }
 
 /// What the refusal of one operation says about the books.
@@ -157,6 +159,7 @@ impl Reason {
             Refusal::TooLate | Refusal::NotReserved => Self::HoldExpired,
             Refusal::TooManyReservations => Self::TooManyHolds,
             Refusal::Changed | Refusal::AtStep(..) => return Err(Error::Unintelligible),
+            Refusal::OverLimit => Self::LimitExceeded,
             Refusal::NotEmpty => Self::AccountNotEmpty,
             Refusal::Mismatch { value, .. } => match parse_row_value(value)?.1 {
                 State::Open => Self::CurrencyMismatch,
@@ -187,6 +190,7 @@ impl Reason {
             Self::TooManyCaptures => "too_many_captures",
             Self::BatchDeclined => "batch_declined",
             Self::PeriodClosed => "period_closed",
+            Self::LimitExceeded => "limit_exceeded",
         }
     }
 }

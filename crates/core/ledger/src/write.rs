@@ -44,8 +44,8 @@ impl Write {
                 Self::Ending(HoldEnding::read(id, memo, adjusted, options)?)
             }
             Memo::Adjustment(memo, life) => Self::Adjustment(Adjustment::read(memo, life)?),
-            Memo::Change { currency, change } => {
-                Self::Amendment(Amendment::read(account, id, &currency, change)?)
+            Memo::Change { currency, change, days } => {
+                Self::Amendment(Amendment::read(account, id, &currency, change, days)?)
             }
             Memo::Opening(memo) => {
                 Self::Opening { opening: Opening::read(account, memo)?, nonce: id }

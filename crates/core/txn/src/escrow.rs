@@ -11,6 +11,8 @@ pub(crate) struct Escrow {
     pub worst: i128,
     /// However the intents end, neither changes by more than this.
     pub best: i128,
+    /// The most that the intents may yet debit or reserve, whatever they credit.
+    pub debits: i128,
     /// How many intents there are.
     pub intents: u32,
     /// How many of them are not known to have committed.
@@ -30,6 +32,7 @@ impl Escrow {
     pub const NONE: Self = Self {
         worst: 0,
         best: 0,
+        debits: 0,
         intents: 0,
         undecided: 0,
         forced: 0,
@@ -43,6 +46,7 @@ impl Escrow {
         let (down, up) = bounds(action, false);
         self.worst += down;
         self.best += up;
+        self.debits += debits(action);
         self.intents += 1;
         self.undecided += 1;
         if let Action::Add(_) = action {
@@ -70,6 +74,7 @@ impl Escrow {
         let (down, up) = bounds(action, committed);
         self.worst -= down;
         self.best -= up;
+        self.debits -= debits(action);
         self.intents -= 1;
         self.undecided -= u32::from(!committed);
         if let Action::Add(_) = action {
@@ -82,6 +87,18 @@ impl Escrow {
         if let Some(reservation) = action.reservation() {
             self.releasing.retain(|since| *since != reservation.since);
         }
+    }
+}
+
+/// An intent's share of `debits`.
+#[inline]
+fn debits(action: &Action) -> i128 {
+    match action {
+        Action::Add(delta) => -i128::from(*delta.min(&0)),
+        Action::AddEach(all) | Action::Force(all) => {
+            all.iter().map(|it| -i128::from(it.0.min(0))).sum()
+        }
+        other => -bounds(other, false).0,
     }
 }
 
@@ -125,6 +142,6 @@ fn bounds_of_any(action: &Action, committed: bool) -> (i128, i128) {
         }
         Check | CheckBefore(_) | Add(_) | AddBefore { .. } | Sweep { .. } | Spend { .. }
         | SpendEach { .. } | Put { .. } | Delete | Relabel { .. } | Limit(_)
-        | ClaimId(_) => unless_committed((delta.min(0), delta.max(0))),
+        | Restrict(_) | ClaimId(_) => unless_committed((delta.min(0), delta.max(0))),
     }
 }

@@ -237,6 +237,7 @@ mod bounds;
 mod collector;
 mod coordinator;
 mod escrow;
+mod limits;
 mod locks;
 mod outbox;
 mod redo;

@@ -8,7 +8,7 @@ use tally_types::{
     testhooks::{Bug, Limit, limit, planted, reached},
 };
 
-use crate::escrow::Escrow;
+use crate::{escrow::Escrow, limits};
 
 /// Whether an operation stamped above the row's floor may go ahead.
 #[derive(Debug, PartialEq, Eq)]
@@ -49,7 +49,7 @@ fn reserved_at(
 }
 
 impl Judgement {
-    fn of(always: bool, perhaps: bool, why: Refusal) -> Self {
+    pub fn of(always: bool, perhaps: bool, why: Refusal) -> Self {
         match (always, perhaps) {
             (true, _) => Self::Admit,
             (_, true) => Self::Wait,
@@ -65,10 +65,10 @@ impl Judgement {
 
 /// What a row's reservations mean for one operation.
 #[derive(Clone, Copy)]
-struct Held {
-    all: Reserved,
+pub(crate) struct Held {
+    pub all: Reserved,
     /// What is left of the reservation that the operation takes from, if that is in force.
-    left: Option<u64>,
+    pub left: Option<u64>,
 }
 
 impl Held {
@@ -141,7 +141,11 @@ fn judge_any(
             };
         }
     }
-    match judge_given(op, at, row, held, escrow) {
+    let mut judgement = judge_given(op, at, row, held, escrow);
+    if let Some(restrained) = row.and_then(|row| Some((row, row.restraints()?))) {
+        judgement = limits::judge(judgement, (op, at), restrained, held, escrow);
+    }
+    match judgement {
         // Upper bounds can show that an operation fits, but not that it does not.
         Judgement::Refuse(why) if !held.all.is_exact && may_rest_on_bounds(&why) => {
             Judgement::NeedsIndex
@@ -258,6 +262,7 @@ fn judge_given(
             }))
         }
         (action, _) if action.is_exclusive() && escrow.intents > 0 => Judgement::Wait,
+        (Action::Restrict(restriction), Some(row)) => limits::judge_restriction(restriction, row),
         (Action::Relabel { if_empty: true, .. }, Some(row))
             if row.total != 0 || held.all.sum != 0 =>
         {
@@ -319,7 +324,7 @@ fn judge_each(
 }
 
 /// The first step that is not admitted decides, so a refusal names the first that cannot be done.
-fn judge_steps(steps: impl Iterator<Item = Judgement>) -> Judgement {
+pub(crate) fn judge_steps(steps: impl Iterator<Item = Judgement>) -> Judgement {
     match steps.zip(0..).find(|(judgement, _)| *judgement != Judgement::Admit) {
         Some((Judgement::Refuse(why), step)) => {
             Judgement::Refuse(Refusal::AtStep(step, why.into()))
@@ -390,18 +395,21 @@ fn judge_reservation(action: &Action, held: Held, escrow: &Escrow) -> Judgement 
 }
 
 /// The intent of a sweep that was admitted at `at`. It has the row to itself, so until it is decided only
-/// the lapse of a reservation can change what is there to take.
+/// the lapse of a reservation or the end of a day can change what is there to take.
 #[cold]
 pub(crate) fn measure(sweep: &mut Action, at: Timestamp, head: &Head, known: Option<&Known>) {
     let (Action::Sweep { amount, deadline, .. }, Some(row)) = (sweep, &head.row) else {
         unreachable!("only a sweep of a row that exists is measured");
     };
     let (reserved, next_lapse) = reserved_at(&row.reserved, at, known);
-    let unreserved = i128::from(row.total) - reserved.sum;
+    let (unreserved, next_day) = match row.restraints() {
+        None => (i128::from(row.total) - reserved.sum, Timestamp::MAX),
+        Some(restraints) => limits::sweepable((row, restraints), reserved.sum, at),
+    };
     if unreserved < i128::from(*amount) {
         let index = known.and_then(|known| known.index.as_ref());
         *amount = unreserved.max(0) as i64;
-        *deadline = next_lapse.unwrap_or_else(|| row.reserved.next_lapse(at, index));
+        *deadline = next_lapse.unwrap_or_else(|| row.reserved.next_lapse(at, index)).min(next_day);
     }
 }
 
@@ -496,6 +504,7 @@ fn change(
     Known { index, found }: &mut Known,
 ) {
     row.total = row.total.checked_add(action.delta()).expect(IN_BOUNDS);
+    limits::count(row, action.delta(), at);
     let (mut note, mut is_debit) = (None, false);
     match action {
         Action::Add(delta) | Action::AddBefore { delta, .. } => is_debit = delta < 0,
@@ -527,6 +536,7 @@ fn change(
             unreachable!("it is not one change to a row")
         }
         Action::Limit(minimum) => row.minimum = minimum,
+        Action::Restrict(restriction) => limits::restrict(row, &restriction),
         Action::Spend { .. } | Action::SpendEach { .. } | Action::Check | Action::Delete => {}
     }
     if note.is_some() || !row.reserved.is_empty() {

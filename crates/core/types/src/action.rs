@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use self::Action::*;
-use crate::{Key, Reservation, Timestamp, Turn, TurnAction, Value};
+use crate::{Key, Reservation, Restriction, Timestamp, Turn, TurnAction, Value};
 
 /// A change to a row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -138,6 +138,8 @@ pub enum Action {
         /// What to add, and the cause of each.
         additions: Box<[(i64, Key)]>,
     },
+    /// Changes the restraints of a row that exists.
+    Restrict(Box<Restriction>),
 }
 
 /// A change to a reservation. An increase is judged as a subtraction is.
@@ -183,7 +185,7 @@ impl Action {
     #[inline]
     pub fn is_exclusive(&self) -> bool {
         match self {
-            Put { .. } | Delete | Relabel { .. } | Limit(_) | ClaimId(_) | Sweep { .. } => true,
+            Put { .. } | Delete | Relabel { .. } | Limit(_) | Restrict(_) | ClaimId(_) | Sweep { .. } => true,
             InTurn(turns) => turns.first().is_some_and(|turn| turn.action.addition().is_none()),
             Check | CheckBefore(_) | Add(_) | AddBefore { .. } | AddEach(_) | Force(_)
             | Tally { .. } | Spend { .. } | SpendEach { .. } | Reserve { .. }
@@ -220,7 +222,7 @@ impl Action {
                 amounts.iter().fold(0, |sum, amount| sum.saturating_sub_unsigned(*amount))
             }
             Check | CheckBefore(_) | Reserve { .. } | ReserveAllowance { .. } | Revise(_)
-            | Put { .. } | Delete | Relabel { .. } | Limit(_) | ClaimId(_) => 0,
+            | Put { .. } | Delete | Relabel { .. } | Limit(_) | Restrict(_) | ClaimId(_) => 0,
         }
     }
 
@@ -233,7 +235,7 @@ impl Action {
             Check | CheckBefore(_) | Force(_) | Tally { .. } | Sweep { .. } | Spend { .. }
             | SpendEach { .. } | Reserve { .. } | ReserveAllowance { .. } | Revise(_)
             | Release { .. } | Take { .. } | Overrun { .. } | Put { .. } | Delete | Relabel { .. }
-            | Limit(_) | ClaimId(_) => false,
+            | Limit(_) | Restrict(_) | ClaimId(_) => false,
         }
     }
 
@@ -245,7 +247,7 @@ impl Action {
             Check | CheckBefore(_) | Add(_) | AddBefore { .. } | InTurn(_) | Sweep { .. }
             | Spend { .. } | SpendEach { .. } | Reserve { .. } | ReserveAllowance { .. } | Revise(_)
             | Release { .. } | Take { .. } | Overrun { .. } | Put { .. } | Delete | Relabel { .. }
-            | Limit(_) | ClaimId(_) => None,
+            | Limit(_) | Restrict(_) | ClaimId(_) => None,
         }
     }
 
@@ -256,7 +258,7 @@ impl Action {
             SpendEach { amounts, .. } => *amounts = amounts[..count].into(),
             Check | CheckBefore(_) | Add(_) | AddBefore { .. } | InTurn(_) | Sweep { .. }
             | Spend { .. } | Reserve { .. } | ReserveAllowance { .. } | Revise(_) | Release { .. }
-            | Take { .. } | Overrun { .. } | Put { .. } | Delete | Relabel { .. } | Limit(_)
+            | Take { .. } | Overrun { .. } | Put { .. } | Delete | Relabel { .. } | Limit(_) | Restrict(_)
             | ClaimId(_) => {}
         }
     }
@@ -271,7 +273,7 @@ impl Action {
             SpendEach { amounts, .. } => amounts.fill(amount.unsigned_abs()),
             Check | CheckBefore(_) | AddBefore { .. } | AddEach(_) | Force(_) | InTurn(_)
             | Spend { .. } | Reserve { .. } | ReserveAllowance { .. } | Revise(_) | Release { .. }
-            | Take { .. } | Overrun { .. } | Put { .. } | Delete | Relabel { .. } | Limit(_)
+            | Take { .. } | Overrun { .. } | Put { .. } | Delete | Relabel { .. } | Limit(_) | Restrict(_)
             | ClaimId(_) => {}
         }
     }
@@ -286,7 +288,7 @@ impl Action {
             Check | CheckBefore(_) | Add(_) | AddBefore { .. } | AddEach(_) | Force(_)
             | Tally { .. } | InTurn(_) | Sweep { .. } | Spend { .. } | SpendEach { .. }
             | Reserve { .. } | ReserveAllowance { .. } | Put { .. } | Delete | Relabel { .. }
-            | Limit(_) | ClaimId(_) => None,
+            | Limit(_) | Restrict(_) | ClaimId(_) => None,
         }
     }
 
@@ -301,7 +303,7 @@ impl Action {
             Check | CheckBefore(_) | Add(_) | AddBefore { .. } | AddEach(_) | Force(_)
             | Tally { .. } | InTurn(_) | Sweep { .. } | Spend { .. } | SpendEach { .. }
             | Reserve { .. } | ReserveAllowance { .. } | Overrun { .. } | Put { .. } | Delete
-            | Relabel { .. } | Limit(_) | ClaimId(_) => None,
+            | Relabel { .. } | Limit(_) | Restrict(_) | ClaimId(_) => None,
         }
     }
 
@@ -314,7 +316,7 @@ impl Action {
             Check | CheckBefore(_) | Add(_) | AddBefore { .. } | AddEach(_) | Tally { .. }
             | InTurn(_) | Sweep { .. } | Spend { .. } | SpendEach { .. } | Reserve { .. }
             | ReserveAllowance { .. } | Revise(_) | Release { .. } | Take { .. } | Put { .. }
-            | Delete | Relabel { .. } | Limit(_) | ClaimId(_) => false,
+            | Delete | Relabel { .. } | Limit(_) | Restrict(_) | ClaimId(_) => false,
         }
     }
 
@@ -341,7 +343,7 @@ impl Action {
             Check | CheckBefore(_) | Add(_) | AddBefore { .. } | AddEach(_) | Force(_)
             | Tally { .. } | Sweep { .. } | Spend { .. } | SpendEach { .. } | Reserve { .. }
             | ReserveAllowance { .. } | Revise(_) | Release { .. } | Take { .. } | Overrun { .. }
-            | Put { .. } | Delete | Relabel { .. } | Limit(_) => None,
+            | Put { .. } | Delete | Relabel { .. } | Limit(_) | Restrict(_) => None,
         }
     }
 
@@ -354,7 +356,7 @@ impl Action {
             Check | CheckBefore(_) | Add(_) | AddBefore { .. } | AddEach(_) | Force(_)
             | Tally { .. } | Sweep { .. } | Spend { .. } | SpendEach { .. } | Reserve { .. }
             | ReserveAllowance { .. } | Revise(_) | Release { .. } | Take { .. } | Overrun { .. }
-            | Delete | Limit(_) => 0,
+            | Delete | Limit(_) | Restrict(_) => 0,
         }
     }
 
@@ -373,7 +375,7 @@ impl Action {
             Revise(revision) => Some(revision.reservation.until),
             Check | Add(_) | AddEach(_) | Force(_) | Tally { .. } | InTurn(_) | SpendEach { .. }
             | Reserve { .. } | ReserveAllowance { .. } | Put { .. } | Delete | Relabel { .. }
-            | Limit(_) | ClaimId(_) => None,
+            | Limit(_) | Restrict(_) | ClaimId(_) => None,
         }
     }
 
@@ -392,7 +394,7 @@ impl Action {
             Check | CheckBefore(_) | AddEach(_) | Force(_) | InTurn(_) | Sweep { .. } | Spend { .. }
             | SpendEach { .. } | Reserve { .. } | ReserveAllowance { .. } | Revise(_)
             | Release { .. } | Take { .. } | Overrun { .. } | Delete | Relabel { .. }
-            | Limit(_) => None,
+            | Limit(_) | Restrict(_) => None,
         }
     }
 }

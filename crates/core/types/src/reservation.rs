@@ -33,7 +33,7 @@ pub use self::{
     follower::IndexFollower, found::FoundReservations, index::ReservationIndex, rebuild::Rebuild,
 };
 use crate::{
-    Timestamp,
+    Restraints, Timestamp,
     testhooks::{Limit, limit, reached},
 };
 
@@ -90,14 +90,21 @@ impl Reserved {
     pub const NOTHING: Self = Self { count: 0, sum: 0, is_exact: true };
 }
 
-/// The reservations that were in force when a row last changed.
+/// The reservations that were in force when a row last changed, and the row's [`Restraints`]. Few rows have either, so
+/// the two share one pointer, and a row that has neither pays nothing for them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Reservations(Option<Arc<Form>>);
+pub struct Reservations(Option<Arc<Parts>>);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Parts {
+    form: Form,
+    restraints: Option<Arc<Restraints>>,
+}
 
 /// Each reservation, oldest first, with how much of it has been taken.
 type List = [(Reservation, u64)];
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 enum Form {
     Listed(Box<List>),
     Summarized(Summary),
@@ -119,14 +126,36 @@ struct Summary {
 impl Reservations {
     /// These reservations, oldest first, each with how much of it has been taken.
     pub fn listing(list: Vec<(Reservation, u64)>) -> Self {
-        Self((!list.is_empty()).then(|| Arc::new(Form::Listed(list.into()))))
+        Self::of(Form::Listed(list.into()), None)
+    }
+
+    fn of(form: Form, restraints: Option<Arc<Restraints>>) -> Self {
+        let is_empty = matches!(&form, Form::Listed(list) if list.is_empty());
+        Self((!is_empty || restraints.is_some()).then(|| Arc::new(Parts { form, restraints })))
     }
 
     fn summarized(summary: Summary) -> Self {
-        Self(Some(Arc::new(Form::Summarized(summary))))
+        Self::of(Form::Summarized(summary), None)
     }
 
-    /// Whether there are none, not even lapsed ones.
+    #[inline]
+    pub(crate) fn restraints(&self) -> Option<&Arc<Restraints>> {
+        self.0.as_ref()?.restraints.as_ref()
+    }
+
+    pub(crate) fn restrain(&mut self, restraints: Option<Arc<Restraints>>) {
+        let form = self.0.take().map(|parts| Arc::unwrap_or_clone(parts).form);
+        *self = Self::of(form.unwrap_or(Form::Listed([].into())), restraints);
+    }
+
+    /// Takes the place of its reservations, and leaves its restraints.
+    fn replace(&mut self, new: Self) {
+        if let Some(restraints) = std::mem::replace(self, new).restraints() {
+            self.restrain(Some(restraints.clone()));
+        }
+    }
+
+    /// Whether there are none, not even lapsed ones, and no restraints either.
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.0.is_none()
@@ -146,7 +175,7 @@ impl Reservations {
 
     #[inline]
     fn list(&self) -> Result<&List, &Summary> {
-        match self.0.as_deref() {
+        match self.0.as_deref().map(|parts| &parts.form) {
             None => Ok(&[]),
             Some(Form::Listed(list)) => Ok(list),
             Some(Form::Summarized(summary)) => Err(summary),
@@ -157,6 +186,7 @@ impl Reservations {
     pub(crate) fn bytes(&self) -> usize {
         self.list().map_or_else(|summary| 2 + summary.notes.len(), List::len)
             * size_of::<Reservation>()
+            + self.restraints().map_or(0, |it| it.bytes())
     }
 
     /// What is reserved at `at`. Here and below, the row must not have changed by then, and `index` must be
@@ -180,7 +210,14 @@ impl Reservations {
         if let Err(&Summary { last_lapse, from, .. }) = self.list() {
             let (Reserved { count, sum, .. }, notes) = (index.reserved(at), Vec::new());
             let exact_before = at.next();
-            *self = Self::summarized(Summary { count, sum, exact_before, last_lapse, from, notes });
+            self.replace(Self::summarized(Summary {
+                count,
+                sum,
+                exact_before,
+                last_lapse,
+                from,
+                notes,
+            }));
         }
     }
 
@@ -243,9 +280,9 @@ impl Reservations {
         let old = match self.list() {
             _ if is_tied && change.is_none() => return,
             Ok(list) if change.is_none() && stays_as_it_is(list, at) => return,
-            Ok(list) => return *self = Self::of_list(changed(list, change, at), at, index),
+            Ok(list) => return self.replace(Self::of_list(changed(list, change, at), at, index)),
             Err(old) if at >= old.last_lapse => {
-                return *self = Self::of_list(changed(&[], change, at), at, index);
+                return self.replace(Self::of_list(changed(&[], change, at), at, index));
             }
             Err(old) => old,
         };
@@ -254,20 +291,20 @@ impl Reservations {
         let Some(known) = index else {
             reached("summary written without its index");
             let new = Summary { notes, ..*old }.bounding(change, released, at);
-            return *self = Self::summarized(new);
+            return self.replace(Self::summarized(new));
         };
         known.drop_lapsed(at);
         change.into_iter().for_each(|note| known.apply(note, at));
         // Halfway, so that a row which hovers at the limit does not change its form with each write.
         if known.len() <= max_listed() / 2 {
             reached("reservations listed again");
-            return *self = Self::of_list(known.to_list(), at, index);
+            return self.replace(Self::of_list(known.to_list(), at, index));
         }
         known.repeat_oldest(at, &mut notes);
         let new = known.summary(notes);
         // The engine stores nothing for a summary that stays the same, and shares its memory.
         if new != *old {
-            *self = Self::summarized(new);
+            self.replace(Self::summarized(new));
         }
     }
 
@@ -351,14 +388,18 @@ enum Encoded<'a> {
     None,
     Listed(Cow<'a, List>),
     Summarized(Cow<'a, Summary>),
+    ListedWith(Cow<'a, List>, Arc<Restraints>),
+    SummarizedWith(Cow<'a, Summary>, Arc<Restraints>),
 }
 
 impl Serialize for Reservations {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let encoded = match self.list() {
-            Ok([]) => Encoded::None,
-            Ok(list) => Encoded::Listed(Cow::Borrowed(list)),
-            Err(summary) => Encoded::Summarized(Cow::Borrowed(summary)),
+        let encoded = match (self.list(), self.restraints().cloned()) {
+            (Ok([]), None) => Encoded::None,
+            (Ok(list), None) => Encoded::Listed(Cow::Borrowed(list)),
+            (Err(summary), None) => Encoded::Summarized(Cow::Borrowed(summary)),
+            (Ok(list), Some(with)) => Encoded::ListedWith(Cow::Borrowed(list), with),
+            (Err(summary), Some(with)) => Encoded::SummarizedWith(Cow::Borrowed(summary), with),
         };
         encoded.serialize(serializer)
     }
@@ -370,6 +411,10 @@ impl<'de> Deserialize<'de> for Reservations {
             Encoded::None => Self::default(),
             Encoded::Listed(list) => Self::listing(list.into_owned()),
             Encoded::Summarized(summary) => Self::summarized(summary.into_owned()),
+            Encoded::ListedWith(list, with) => Self::of(Form::Listed(list.into()), Some(with)),
+            Encoded::SummarizedWith(summary, with) => {
+                Self::of(Form::Summarized(summary.into_owned()), Some(with))
+            }
         })
     }
 }

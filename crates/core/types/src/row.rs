@@ -1,10 +1,10 @@
 //! Rows and their MVCC versions.
 
-use std::fmt;
+use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser::SerializeTuple};
 
-use crate::{Key, Reservations, SmallBytes, Timestamp};
+use crate::{Key, Reservations, Restraints, SmallBytes, Timestamp};
 
 /// Bytes that mean something only to the schema that wrote them.
 pub type Value = SmallBytes<22>;
@@ -18,7 +18,7 @@ pub struct Row {
     pub total: i64,
     /// No subtraction may take the counter, less what is reserved, below this.
     pub minimum: i64,
-    /// The parts of the counter that are set aside.
+    /// The parts of the counter that are set aside. It has the row's [restraints](Self::restraints) too.
     pub reserved: Reservations,
 }
 
@@ -27,6 +27,17 @@ impl Row {
     #[inline]
     pub fn new(value: Value, total: i64, minimum: i64) -> Self {
         Self { value, total, minimum, reserved: Reservations::default() }
+    }
+
+    /// Its limits, and who may lift them or its freeze, if it has any of that.
+    #[inline]
+    pub fn restraints(&self) -> Option<&Restraints> {
+        self.reserved.restraints().map(Arc::as_ref)
+    }
+
+    /// Replaces its restraints.
+    pub fn restrain(&mut self, restraints: Restraints) {
+        self.reserved.restrain((restraints != Restraints::default()).then(|| restraints.into()));
     }
 
     /// About how much room its value and its reservations take, by which pages are bounded.
@@ -117,11 +128,14 @@ impl Head {
     }
 
     /// A moment up to `at` since which the row has not changed, whether by a write or because a
-    /// reservation lapsed. A read at `at` reveals that this moment has passed.
+    /// reservation lapsed or a day ended. A read at `at` reveals that this moment has passed.
     #[inline]
     pub fn changed_by(&self, at: Timestamp) -> Timestamp {
         match &self.row {
-            Some(row) if !row.reserved.is_empty() => self.written.max(row.reserved.last_lapsed(at)),
+            Some(row) if !row.reserved.is_empty() => {
+                let reset = row.restraints().and_then(|it| it.reset_by(at)).unwrap_or_default();
+                self.written.max(row.reserved.last_lapsed(at)).max(reset)
+            }
             _ => self.written,
         }
     }

@@ -50,6 +50,8 @@ pub enum Bug {
     FilterMissesIds,
     /// An allowance is judged as if nothing had been spent from it.
     AllowanceForgetsUses,
+    /// A daily limit is judged as if no other debit were under way.
+    DailyLimitForgetsIntents,
     /// A look-up finds nothing under an id whose claim has yet to leave its record.
     LookupSkipsClaim,
     /// The safe time passes transactions whose records are still to be written.
@@ -70,7 +72,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 28] = [
+    pub const ALL: [Self; 29] = [
         Self::NoCommitWait,
         Self::ReadSkipsCommitWait,
         Self::ServePastLease,
@@ -91,6 +93,7 @@ impl Bug {
         Self::ReadBelowHorizon,
         Self::FilterMissesIds,
         Self::AllowanceForgetsUses,
+        Self::DailyLimitForgetsIntents,
         Self::LookupSkipsClaim,
         Self::SafeTimePassesOpenCommits,
         Self::FeedSkipsOverflow,

@@ -106,7 +106,7 @@ pub enum Expect {
     OtherThan(Value),
     /// The row has not been written since it was read at this timestamp.
     Unchanged(Timestamp),
-    /// The row exists and has one of these values.
+    /// The row exists and has one of these values. Such an operation also passes the row's [limits](crate::Limits).
     Either(Box<[Value; 2]>),
     /// The row does not exist, or its value sorts before this one.
     Below(Value),
@@ -159,12 +159,14 @@ pub enum Refusal {
     TooManyReservations,
     /// The counter is not zero, or some of it is reserved.
     NotEmpty,
-    /// The row has changed since it was read, or may have, or a claimed id has a record. This refusal
-    /// is a conflict, and is never recorded.
+    /// The row has changed since it was read, or may have, or a claimed id has a record, or a restraint's
+    /// guard outranks the caller. This refusal is a conflict, and is never recorded.
     Changed,
     /// The steps of an [`Action::AddEach`], `SpendEach`, `InTurn` or [`Expect::Steps`] could be done up to this one,
     /// which could not, for this reason.
     AtStep(u32, Box<Refusal>),
+    /// It would break one of the row's [limits](crate::Limits).
+    OverLimit,
 }
 
 impl Refusal {

@@ -392,16 +392,36 @@ impl<C: Cluster> Client<C> {
     }
 
     /// Changes an account, once for each `id`, which is separate from those of its transfers.
-    /// `None` if there is no such account.
+    /// `None` if there is no such account. To lift what a higher caller has set is forbidden, and leaves the `id` free.
     pub async fn change_account(
         &self,
         account: AccountId,
         id: &TransferId,
         change: Change,
     ) -> Result<Option<Receipt>, Error> {
+        let Some(amendment) = self.amendment(account, id, change).await? else { return Ok(None) };
+        match self.call(amendment.request()).await? {
+            // That copy could yet find the guard lowered.
+            Response::Stopped { has_lost_copy: true, .. } => Err(Error::OutcomeUnknown),
+            response => amendment.receipt(response).map(Some),
+        }
+    }
+
+    /// What [`Self::change_account`] would send.
+    pub async fn amendment(
+        &self,
+        account: AccountId,
+        id: &TransferId,
+        change: Change,
+    ) -> Result<Option<Amendment>, Error> {
         let Some(account) = self.balance(account, When::Now).await?.value else { return Ok(None) };
-        let amendment = Amendment::new(&account, id.clone(), change)?;
-        amendment.receipt(self.call(amendment.request()).await?).map(Some)
+        // A change that is invalid must not settle the calendar.
+        let amendment = Amendment::new(&account, id.clone(), change.clone())?;
+        if !change.needs_calendar() {
+            return Ok(Some(amendment));
+        }
+        let calendar = self.settled_calendar().await?;
+        Ok(Some(Amendment::in_calendar(&account, id.clone(), change, &calendar)?))
     }
 
     /// Reads an account's metadata, which is empty until it is set. `None` if there was no such

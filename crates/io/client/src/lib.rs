@@ -109,7 +109,7 @@ pub use tally_ledger::user_keys::{Commit, Ending, KeyRange, TransactionBuilder};
 pub use tally_ledger::{
     Account, AccountId, AccountName, AccountSpec, AsOf, AtomicBatch, Audit, AuditQuery,
     BusinessDate, Calendar, Capture, CaptureOptions, Change, Currency, Cursor, Day, Difference,
-    Entry, Error, FoundHold, Hold, HoldEnding, HoldState, HoldTerms, Invalid, Leg, Listing,
+    Entry, Error, FoundHold, Hold, HoldEnding, HoldState, HoldTerms, Invalid, Leg, Limits, Listing,
     NewAccount, Opened, Opening, PeriodClosing, Placed, Portion, Reason, Receipt, Reference, Start,
     State, Statement, Status, Tag, Tenant, Transfer, TransferId, TransferKey, TrialBalance,
 };

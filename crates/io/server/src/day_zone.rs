@@ -42,6 +42,29 @@ mod tests {
     }
 
     #[test]
+    fn each_zones_days_end_at_the_same_moments_for_a_daily_limit() {
+        for name in tz::db().available() {
+            let calendar = calendar_of(name.as_str()).unwrap();
+            let days = calendar.days();
+            let mut moment = calendar.start_of("2020-01-02".parse().unwrap());
+            while moment < calendar.start_of(Day::LAST) {
+                let end = calendar.end_of(calendar.day_of(moment));
+                assert_eq!([moment, end].map(|at| days.next_start(at)), [end.next(); 2], "{name}");
+                // Every day of the first ten years, and of the years around a century that is no leap year.
+                moment = match calendar.day_of(end).to_string().as_str() {
+                    "2030-01-01" => calendar.start_of("2096-01-01".parse().unwrap()),
+                    "2104-01-01" => calendar.start_of("2260-01-01".parse().unwrap()),
+                    _ => end.next(),
+                };
+            }
+        }
+        for name in ["America/New_York", "Europe/Berlin", "Australia/Sydney", "Asia/Tokyo"] {
+            let encoded = tally_types::wire::encode(&calendar_of(name).unwrap().days());
+            assert!(encoded.len() < 32, "{name} takes {} bytes", encoded.len());
+        }
+    }
+
+    #[test]
     fn a_name_is_taken_in_any_case_and_anything_else_is_refused() {
         assert_eq!(calendar_of("america/new_york").unwrap().zone(), "America/New_York");
         assert!(calendar_of("UTC").unwrap().is_default());

@@ -144,6 +144,7 @@ service!(Ledger {
     unfreeze_account(ChangeStateRequest) for Caller -> Receipt = Api::unfreeze_account;
     close_account(ChangeStateRequest) for Caller -> Receipt = Api::close_account;
     set_credit_limit(SetCreditLimitRequest) for Caller -> Receipt = Api::set_credit_limit;
+    set_limits(SetLimitsRequest) for Caller -> Receipt = Api::set_limits;
     set_metadata(SetMetadataRequest) for Caller -> Receipt = Api::set_metadata;
     get_metadata(GetAccountRequest) -> AccountMetadata = Api::get_metadata;
 });

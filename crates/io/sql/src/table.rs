@@ -43,6 +43,7 @@ pub enum Column<T> {
     Id(fn(&T) -> u64),
     MaybeId(fn(&T) -> Option<u64>),
     Amount(fn(&T) -> i64),
+    MaybeAmount(fn(&T) -> Option<i64>),
     Number(fn(&T) -> u64),
     MaybeNumber(fn(&T) -> Option<u64>),
     Numbers(fn(&T) -> Vec<u64>),
@@ -68,6 +69,7 @@ impl<T> Column<T> {
             Self::Id(get) => numeric(rows.map(|it| i128::from(get(it))).collect()),
             Self::MaybeId(get) => numeric(rows.map(|it| get(it).map(i128::from)).collect()),
             Self::Amount(get) => numeric(rows.map(|it| i128::from(get(it))).collect()),
+            Self::MaybeAmount(get) => numeric(rows.map(|it| get(it).map(i128::from)).collect()),
             Self::Number(get) => Arc::new(Int64Array::from_iter_values(rows.map(get).map(number))),
             Self::MaybeNumber(get) => {
                 Arc::new(Int64Array::from_iter(rows.map(|it| get(it).map(number))))
@@ -103,6 +105,7 @@ impl<T> Column<T> {
         let nullable = matches!(
             self,
             Self::MaybeId(_)
+                | Self::MaybeAmount(_)
                 | Self::MaybeNumber(_)
                 | Self::MaybeText(_)
                 | Self::Metadata(_)

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Not, time::Duration};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tally_client::{
-    Change, Client, Cluster, Error, HoldEnding, Timestamp, Transfer, Via,
+    Account, Change, Client, Cluster, Error, HoldEnding, Timestamp, Transfer, Via, When,
     feed::{Event, Kind},
 };
 use tally_ledger::{
@@ -13,7 +13,7 @@ use tally_ledger::{
     keys, metadata, user_keys,
 };
 use tally_server::proto;
-use tally_types::{Key, Record, Response, Scan, ScanKind, Scanned, wire};
+use tally_types::{Key, Record, Response, Scan, ScanKind, Scanned, Standing, wire};
 
 use super::{old_pointers::OldPointers, seal::SealedOutput};
 use crate::{import::metadata::as_sent, remote::until_answered};
@@ -78,6 +78,9 @@ pub struct Sent {
     /// Of a hold or an adjustment that was itself imported: what its retries are told, in decimal.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub first_expiry: Option<String>,
+    /// Of a freeze or of limits: who may lift the account's, and its day's debits, when the export was made.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub standing: Option<Standing>,
 }
 
 impl Added {
@@ -87,13 +90,15 @@ impl Added {
     }
 }
 
-/// Appends the lines of some events, each after those that say how it was sent.
+/// Appends the lines of some events, each after those that say how it was sent. The export is as of `end`.
 pub async fn write_events(
     client: &Client,
     events: &[Event],
+    end: Timestamp,
     lines: &mut Vec<u8>,
 ) -> Result<(), Error> {
-    let requests = stream::iter(events).map(|it| until_answered(async || sent(client, it).await));
+    let requests =
+        stream::iter(events).map(|it| until_answered(async || sent(client, it, end).await));
     let mut requests = requests.buffered(PARALLEL_LOOKUPS);
     let place = |event: &Event| match &event.kind {
         Kind::Transfer(transfer) => transfer.place_in_batch(),
@@ -125,7 +130,7 @@ fn is_altered(text: &str, line: &[u8]) -> bool {
     read.map(as_sent).as_deref() != Some(text) && metadata::check(text).is_ok()
 }
 
-async fn sent(client: &Client, event: &Event) -> Result<Sent, Error> {
+async fn sent(client: &Client, event: &Event, end: Timestamp) -> Result<Sent, Error> {
     let mut sent = Sent::default();
     match &event.kind {
         Kind::Transfer(sweep) if sweep.is_sweep() => {
@@ -149,11 +154,19 @@ async fn sent(client: &Client, event: &Event) -> Result<Sent, Error> {
             (sent.no_legs, sent.expires_in) = (!it.has_legs(), it.lasts());
             sent.first_expiry = it.first_expiry().map(|at| at.0.to_string());
         }
-        Kind::Amendment(amendment) => {
-            if let Change::CloseInto(to) = amendment.change() {
-                sent.sweep_to = Some(to.0.to_string());
+        Kind::Amendment(amendment) => match amendment.change() {
+            Change::CloseInto(to) => sent.sweep_to = Some(to.0.to_string()),
+            Change::Freeze | Change::Limits(_) => {
+                let read = Account::request(amendment.account(), When::At(end));
+                let Response::Row { head, .. } = client.cluster().call(read, Via::Route).await?
+                else {
+                    return Err(Error::Unintelligible);
+                };
+                let standing = head.row.and_then(|row| Some(row.restraints()?.standing));
+                sent.standing = standing.filter(|it| *it != Standing::default());
             }
-        }
+            _ => {}
+        },
         _ => {}
     }
     Ok(sent)

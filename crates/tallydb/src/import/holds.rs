@@ -55,8 +55,8 @@ impl Holds {
     /// Takes the next line, and gives it its hold.
     pub fn add(&mut self, line: &mut Line) -> Result<(), Invalid> {
         match line.write {
-            Write::Change(account, _, Change::Freeze) => _ = self.frozen.insert(account),
-            Write::Change(account, _, Change::Unfreeze) => _ = self.frozen.remove(&account),
+            Write::Change(account, _, Change::Freeze, _) => _ = self.frozen.insert(account),
+            Write::Change(account, _, Change::Unfreeze, _) => _ = self.frozen.remove(&account),
             _ => {}
         }
         let Some(key) = line.hold.as_ref().map(|hold| hold.key.clone()) else { return Ok(()) };

@@ -10,11 +10,12 @@ use tally_client::{
     Invalid, Leg, PeriodClosing, Portion, Timestamp, Transfer, TransferId, TransferKey, parse_date,
 };
 use tally_ledger::{
-    check_new_date,
+    check_limits, check_new_date,
     imported::{Decline, ImportedLife, closing_sweep},
     pointer::Pointer,
 };
 use tally_server::proto;
+use tally_types::Standing;
 
 use super::{
     expiry::{Clock, Expiry},
@@ -76,7 +77,8 @@ pub enum Write {
     Capture(Capture, Portion, CaptureOptions),
     Void,
     Opening(AccountId, AccountSpec),
-    Change(AccountId, TransferId, Change),
+    /// An export's freeze or limits also have the standing that they leave.
+    Change(AccountId, TransferId, Change, Option<Standing>),
     Period(PeriodClosing),
     /// A sweep as it was sent, its original, and what it moved.
     Sweep(Transfer, Option<TransferKey>, i64),
@@ -166,6 +168,11 @@ impl Line {
         Ok(Self { number, write, timestamp, is_dated, is_sweep, hold })
     }
 
+    /// Whether it sets the limits of an exported account. Those come last, since all of history commits here in a day.
+    pub fn comes_last(&self) -> bool {
+        matches!(self.write, Write::Change(_, _, Change::Limits(_), Some(_)))
+    }
+
     /// Whether nothing is left of its hold afterwards.
     pub fn ends_hold(&self) -> bool {
         matches!(self.write, Write::Void | Write::Capture(Capture::Unnamed | Capture::Final(_), ..))
@@ -243,6 +250,11 @@ impl Fields {
             ("credit_limit_set", _) => {
                 let limit = required(self.0.credit_limit.take(), "credit_limit")?;
                 self.amendment(Change::CreditLimit(limit))
+            }
+            ("limits_set", _) => {
+                let limits = self.0.take_limits();
+                check_limits(&limits)?;
+                self.amendment(Change::Limits(limits))
             }
             ("metadata_set", _) => {
                 let text = self.0.metadata.take().unwrap_or_default();
@@ -360,7 +372,11 @@ impl Fields {
             _ => {}
         }
         spec.check()?;
-        Ok(Write::Change(account, self.id()?, change))
+        // Only an export's lines have timestamps.
+        let restrains =
+            self.0.timestamp != 0 && matches!(change, Change::Freeze | Change::Limits(_));
+        let standing = restrains.then(|| self.1.standing.take().unwrap_or_default());
+        Ok(Write::Change(account, self.id()?, change, standing))
     }
 
     fn id(&mut self) -> Result<TransferId, Invalid> {
@@ -393,7 +409,9 @@ impl Fields {
         let mut rest = proto::Change { timestamp: 0, ..self.0 };
         let kind = mem::take(&mut rest.kind);
         // A flag that is off says no more than one that is absent.
-        for flag in [&mut rest.force, &mut rest.up_to, &mut rest.allow_negative] {
+        for flag in
+            [&mut rest.force, &mut rest.up_to, &mut rest.allow_negative, &mut rest.block_debits]
+        {
             flag.take_if(|is_on| !*is_on);
         }
         if rest == proto::Change::default() {

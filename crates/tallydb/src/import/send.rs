@@ -4,7 +4,11 @@ use tally_client::{
     AccountId, AccountSpec, AtomicBatch, Client, Cluster, Error, Hold, Invalid, Portion, Reason,
     Receipt, Status, Timestamp, Transfer, TransferKey, Via, When,
 };
-use tally_ledger::{imported::capped_sweep, metadata_request, pointer::is_backfilled};
+use tally_ledger::{
+    imported::{capped_sweep, restriction},
+    metadata_request,
+    pointer::is_backfilled,
+};
 use tally_types::Response;
 
 use super::{
@@ -85,9 +89,13 @@ async fn write(client: &Client, clock: Clock, line: &Line) -> Result<Option<Rece
         }
         Write::Void => client.void(hold().key.payer, &hold().key.id).await?,
         Write::Opening(account, spec) => return open(client, *account, spec).await.map(|()| None),
-        Write::Change(account, id, change) => {
-            let receipt = client.change_account(*account, id, change.clone()).await?;
-            receipt.ok_or_else(|| Invalid::new("account", "has not been opened"))?
+        Write::Change(account, id, change, standing) => {
+            let amendment = client.amendment(*account, id, change.clone()).await?;
+            let amendment =
+                amendment.ok_or_else(|| Invalid::new("account", "has not been opened"))?;
+            let request =
+                standing.map_or_else(|| amendment.request(), |it| restriction(&amendment, it));
+            amendment.receipt(client.cluster().call(request, Via::Route).await?)?
         }
         Write::Period(closing) => client.close_period(closing).await?,
         Write::Nothing => return Ok(None),

@@ -31,6 +31,8 @@ pub struct Survey {
     /// A batch is one write of several changes, and a decline is a write of none.
     pub writes: u64,
     pub changes: u64,
+    /// How many of the writes [come last](Line::comes_last).
+    pub last: u64,
     /// See [`Planner::finish`].
     pub expiries: Map<u64, Expiry>,
     /// The moment by which each hold that has expired in the old books has here too. For an export, that is its
@@ -45,7 +47,7 @@ pub async fn survey(
     file: &mut ChangeFile,
     is_export: bool,
 ) -> anyhow::Result<Survey> {
-    let (mut writes, mut changes, mut problems) = (0, 0, Vec::new());
+    let (mut writes, mut changes, mut last, mut problems) = (0, 0, 0, Vec::new());
     let (mut earlier, mut planner) = (Earlier::default(), Planner::default());
     let (mut holds, mut of_holds, mut latest) = (Holds::default(), Vec::new(), Timestamp::ZERO);
     let follows_other_files = !is_export && !with_retries(|| client.history()).await?.is_blank;
@@ -64,6 +66,7 @@ pub async fn survey(
                 Write::Decline(_) | Write::Pointer(_) => 0,
                 _ => 1,
             };
+            last += u64::from(line.comes_last());
             latest = latest.max(line.timestamp);
             let fits_hold = holds.add(&mut line);
             planner.add(&line);
@@ -102,7 +105,7 @@ pub async fn survey(
     }
     let must_wait = has_any_held(client, &Vec::from_iter(opened_elsewhere)).await?;
     let not_before = if must_wait { began + TOLERANCE.1 } else { latest };
-    Ok(Survey { writes, changes, expiries: planner.finish(), not_before })
+    Ok(Survey { writes, changes, last, expiries: planner.finish(), not_before })
 }
 
 async fn has_any_held(client: &Client, accounts: &[AccountId]) -> Result<bool, Error> {
@@ -201,7 +204,7 @@ fn claims(line: &Line) -> Vec<Claim<'_>> {
             .into_iter()
             .chain(spec.name.as_ref().map(Claim::Name))
             .collect(),
-        Write::Change(account, id, _) => vec![Claim::Change(*account, id)],
+        Write::Change(account, id, ..) => vec![Claim::Change(*account, id)],
         Write::Period(closing) => vec![Claim::Period(&closing.id)],
         Write::Capture(Capture::Unnamed, ..) | Write::Void | Write::Nothing => Vec::new(),
     };
@@ -244,7 +247,7 @@ impl Earlier {
                 self.unlimited.insert(*account);
                 Ok(())
             }
-            Write::Change(account, _, Change::CreditLimit(_))
+            Write::Change(account, _, Change::CreditLimit(_), _)
                 if self.unlimited.contains(account) =>
             {
                 Err(Invalid::new("credit_limit", "cannot go with `allow_negative`"))

@@ -146,9 +146,9 @@ async fn foresee(client: &Client<impl Cluster>, transfer: &Transfer) -> Result<S
             });
         }
     }
-    let mut sums = Map::<_, i128>::default();
+    let mut sums = Map::<_, [i128; 2]>::default();
     for leg in transfer.legs() {
-        *sums.entry(leg.account).or_default() += i128::from(leg.amount);
+        sums.entry(leg.account).or_default()[usize::from(leg.amount < 0)] += i128::from(leg.amount);
     }
     let ids = Vec::from_iter(transfer.legs().iter().map(|leg| leg.account));
     let accounts = client.balances(&ids, When::Now).await?.value;
@@ -159,9 +159,30 @@ async fn foresee(client: &Client<impl Cluster>, transfer: &Transfer) -> Result<S
     Ok(decline.unwrap_or(Status::Committed))
 }
 
-/// Why an account would decline a leg, if all its legs together add `sum` to it.
-fn obstacle(leg: &Leg, sum: i128, account: Option<Account>, is_forced: bool) -> Option<Reason> {
+/// Why an account would decline a leg, given the sum of all its credits and that of its debits, which follow them.
+fn obstacle(
+    leg: &Leg,
+    [credits, debits]: [i128; 2],
+    account: Option<Account>,
+    is_forced: bool,
+) -> Option<Reason> {
     let Some(account) = account else { return Some(Reason::UnknownAccount) };
+    let (Account { balance, available, limits, debited_today, .. }, sum) =
+        (account, credits + debits);
+    let is_above =
+        |amount, limit: Option<i64>| limit.is_some_and(|limit| amount > i128::from(limit));
+    let used = i128::from(debited_today.unwrap_or(0)) + i128::from(balance) - i128::from(available);
+    let breaks_limit = match leg.amount {
+        0 => false,
+        1.. => is_above(i128::from(balance) + credits, limits.max_balance),
+        _ => {
+            limits.block_debits
+                || limits
+                    .min_balance
+                    .is_some_and(|least| i128::from(available) + sum < least.into())
+                || is_above(used - debits, limits.daily_debits)
+        }
+    };
     let is_overdrawn = i128::from(account.available) + sum < -i128::from(account.credit_limit);
     match account.state {
         State::Closed => Some(Reason::AccountClosed),
@@ -170,6 +191,7 @@ fn obstacle(leg: &Leg, sum: i128, account: Option<Account>, is_forced: bool) -> 
         _ if leg.amount < 0 && is_overdrawn && !account.allow_negative && !is_forced => {
             Some(Reason::InsufficientFunds)
         }
+        _ if breaks_limit && !is_forced => Some(Reason::LimitExceeded),
         _ => i64::try_from(i128::from(account.balance) + sum).is_err().then_some(Reason::Overflow),
     }
 }

@@ -1,5 +1,6 @@
 //! A node's three ports and its process, tested from outside on a lab.
 
+mod account_limits;
 mod actions;
 #[cfg(feature = "sql")]
 mod agreement;

@@ -40,7 +40,7 @@ impl Cluster {
 
     /// A new cluster that has imported this one's export.
     #[track_caller]
-    fn moved(&self) -> Self {
+    pub(crate) fn moved(&self) -> Self {
         let new = Self::blank();
         new.takes(&self.export());
         new

@@ -5,6 +5,8 @@ use std::{
     hash::{DefaultHasher, Hash, Hasher},
 };
 
+use std::num::NonZeroU32;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -167,6 +169,32 @@ pub enum Act {
     Adjust {
         lasts: u64,
     },
+    /// Replacing the limits.
+    Restrict(Limits),
+}
+
+/// An account's limits. Each is one more than its amount, if it is set. They are narrow, so that they make no step larger.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Limits {
+    amounts: [Option<NonZeroU32>; 3],
+    /// Whether debits are blocked.
+    pub is_blocked: bool,
+}
+
+impl Limits {
+    /// Takes the least balance, the greatest, and the most debits in a day. Each must fit in 31 bits.
+    pub fn new(amounts: [Option<i64>; 3], is_blocked: bool) -> Self {
+        let narrow = |amount| NonZeroU32::MIN.checked_add(u32::try_from(amount).ok()?);
+        Self {
+            amounts: amounts.map(|it| it.map(|it| narrow(it).expect("a small limit"))),
+            is_blocked,
+        }
+    }
+
+    /// Those three amounts.
+    pub(crate) fn amounts(self) -> [Option<i128>; 3] {
+        self.amounts.map(|amount| amount.map(|it| i128::from(it.get()) - 1))
+    }
 }
 
 impl Act {
@@ -218,6 +246,8 @@ pub enum Fact {
         entries: u64,
         balances: i64,
     },
+    /// An account's limits, and what its daily limit had counted that day.
+    Limits { account: u64, limits: Limits, debited: i64 },
 }
 
 impl Fact {
@@ -227,6 +257,7 @@ impl Fact {
             | Self::Metadata { account, .. }
             | Self::Dated { account, .. }
             | Self::Period { account, .. }
+            | Self::Limits { account, .. }
             | Self::OpenHolds { account, .. }
             | Self::UnknownHold { account, .. } => account,
             Self::Hold { id, .. }
@@ -393,6 +424,7 @@ pub enum Reason {
     TooManyCaptures,
     BatchDeclined,
     PeriodClosed,
+    LimitExceeded,
 }
 
 /// Why a write got no outcome.

@@ -4,6 +4,7 @@ mod cards;
 mod dates;
 mod feed;
 mod lifecycle;
+mod limits;
 mod links;
 mod ranks;
 mod totals;
@@ -41,30 +42,55 @@ struct Account {
     changed: (u64, LatestStart),
 }
 
+/// What the earlier legs of a write, or of its batch, do to an account.
+#[derive(Clone, Copy, Default)]
+struct Pending {
+    sum: i128,
+    /// The size of the debits among them.
+    debits: i128,
+}
+
+impl Pending {
+    fn after(self, leg: &Leg) -> Self {
+        let amount = i128::from(leg.amount);
+        Self { sum: self.sum + amount, debits: self.debits - amount.min(0) }
+    }
+}
+
+/// What an account can have against a leg.
+const OBJECTIONS: [Reason; 6] = {
+    use Reason::*;
+    [AccountFrozen, AccountClosed, CurrencyMismatch, InsufficientFunds, Overflow, LimitExceeded]
+};
+
 impl Account {
     /// What this account has against `leg`.
     fn objection(&self, lifecycle: &Lifecycle, leg: &Leg, links: &Links) -> Option<Reason> {
-        use Reason::*;
-        [AccountFrozen, AccountClosed, CurrencyMismatch, InsufficientFunds, Overflow]
+        OBJECTIONS
             .into_iter()
             .filter(|reason| !links.passes(*reason))
-            .find(|reason| self.objects(lifecycle, 0, leg, *reason) == Some(true))
+            .find(|reason| self.objects(lifecycle, Pending::default(), leg, *reason) == Some(true))
     }
 
     /// Whether `reason` would be true of `leg` once `pending` was added, if that can be known.
     fn objects(
         &self,
         lifecycle: &Lifecycle,
-        pending: i128,
+        pending: Pending,
         leg: &Leg,
         reason: Reason,
     ) -> Option<bool> {
         let held = if leg.amount < 0 { lifecycle.held } else { 0 };
-        let before = i128::from(self.balance) + pending;
+        let before = i128::from(self.balance) + pending.sum;
         let after = i64::try_from(before - held + i128::from(leg.amount)).ok();
         match reason {
             Reason::UnknownAccount if self.doubtful => None,
-            Reason::InsufficientFunds | Reason::Overflow if self.tainted => None,
+            Reason::InsufficientFunds | Reason::Overflow | Reason::LimitExceeded
+                if self.tainted =>
+            {
+                None
+            }
+            Reason::LimitExceeded => Some(lifecycle.is_exceeded_by(leg, self.balance, pending)),
             Reason::CurrencyMismatch => Some(self.terms.currency != leg.currency),
             Reason::InsufficientFunds => {
                 // Even an account that may be overdrawn ends at the lowest 64-bit number.
@@ -201,6 +227,7 @@ impl Replay {
             return;
         }
         self.lifecycles.expire(at, self.latest_start);
+        self.lifecycles.today = self.dates.day_of(at);
         self.learn(LatestStart { start: step.start, timestamp: at, account: step.account() });
         if Some(at) < self.baseline {
             return;
@@ -305,6 +332,7 @@ impl Replay {
         let entry = Entry { transfer, amount, balance: account.balance, timestamp: at };
         let before = account.newest.replace(entry);
         self.dates.post(leg.account, entry, self.links.day);
+        self.lifecycles.count(leg.account, amount);
         if let Some(before) = before.filter(|it| it.timestamp == at) {
             let tied = self.tied.entry(leg.account).or_default();
             tied.retain(|it| it.timestamp == at);
@@ -356,19 +384,19 @@ impl Replay {
     /// Whether `reason` may be true of any of these legs, after those before it and whatever is `pending`.
     fn may_object_in_turn(
         &self,
-        pending: impl Fn(u64) -> i128,
+        pending: impl Fn(u64) -> Pending,
         legs: &[Leg],
         reason: Reason,
     ) -> bool {
         let mut sums = HashMap::<_, _, FixedState>::default();
         in_turn(legs).any(|leg| {
             let sum = sums.entry(leg.account).or_insert_with(|| pending(leg.account));
-            let before = std::mem::replace(sum, *sum + i128::from(leg.amount));
+            let before = std::mem::replace(sum, sum.after(leg));
             self.may_object(before, leg, reason)
         })
     }
 
-    fn may_object(&self, pending: i128, leg: &Leg, reason: Reason) -> bool {
+    fn may_object(&self, pending: Pending, leg: &Leg, reason: Reason) -> bool {
         match self.accounts.get(&leg.account) {
             None => reason == Reason::UnknownAccount,
             Some(_) if self.ambiguous.contains(&leg.account) => true,

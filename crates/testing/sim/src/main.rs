@@ -74,6 +74,9 @@ struct Args {
     /// Adds a card issuer's requests: adjustments, disputes, forced transfers, sweeps and the like.
     #[arg(long)]
     cards: bool,
+    /// Gives accounts limits. With `--dates`, a day ends under them.
+    #[arg(long)]
+    limits: bool,
     /// Adds business dates, reads by them, and closings of periods.
     #[arg(long)]
     dates: bool,
@@ -133,6 +136,9 @@ impl Args {
         }
         if self.indexes {
             plan = plan.with_indexes();
+        }
+        if self.limits {
+            plan = plan.with_limits();
         }
         if self.cards {
             plan = plan.with_cards();

@@ -149,6 +149,14 @@ impl Plan {
         self
     }
 
+    /// The same plan, but accounts have limits, which keep changing. Those are narrow numbers, so no amount is huge.
+    pub fn with_limits(mut self) -> Self {
+        self.workload.limits = self.rng.pick(&[0.03, 0.1, 0.2]);
+        self.workload.account_ops = self.workload.account_ops.max(0.2);
+        self.workload.largest = self.workload.largest.min(1000);
+        self
+    }
+
     /// The same plan, but many requests have business dates or read by them, and a day ends during the run.
     /// Most such runs have a time zone, whose offset may change at that very midnight.
     pub fn with_dates(mut self) -> Self {

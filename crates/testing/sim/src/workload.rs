@@ -4,8 +4,8 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use futures::future::join_all;
 use tally_client::{
-    AccountId, Book, BusinessDate, Currency, Day, Leg, NewAccount, PeriodClosing, Transfer,
-    TransferId,
+    AccountId, Book, BusinessDate, Change, Currency, Day, Leg, Limits, NewAccount, PeriodClosing,
+    Transfer, TransferId,
 };
 use tally_types::{Timestamp, When};
 use tally_workload::recorder::{
@@ -45,6 +45,8 @@ pub struct Workload {
     pub has_tags: bool,
     /// The share that are a card issuer's: adjustments, disputes, forced transfers, sweeps and the like.
     pub cards: f64,
+    /// The share that set or read an account's limits.
+    pub limits: f64,
     /// If requests have business dates, a midnight that those lie around.
     pub dates_around: Option<(Day, Timestamp)>,
 }
@@ -62,6 +64,7 @@ impl Workload {
             payments: rng.pick(&[0.0, 0.0, 0.0, 0.2, 0.6]),
             has_tags: false,
             cards: 0.0,
+            limits: 0.0,
             dates_around: None,
         }
     }
@@ -247,7 +250,30 @@ impl Generator {
         Action::AccountOp(AccountOp::Dated(dated))
     }
 
+    /// Reads an account's limits, or gives it some that the traffic will soon meet.
+    fn limits_op(&mut self, time: Timestamp) -> AccountOp {
+        let account = self.account();
+        if self.rng.chance(0.5) {
+            return AccountOp::Limits(account, self.when(time));
+        }
+        let mut some = |share, scale: u64| {
+            let amount = self.rng.between(0..=scale * self.shape.largest) as i64;
+            self.rng.chance(share).then_some(amount)
+        };
+        let (min_balance, span) = (some(0.3, 1), some(0.3, 5));
+        let limits = Limits {
+            min_balance,
+            max_balance: span.map(|span| span + min_balance.unwrap_or(0)),
+            block_debits: some(0.1, 0).is_some(),
+            daily_debits: some(0.7, 8),
+        };
+        AccountOp::Change(account, self.lend().id().clone(), Change::Limits(limits))
+    }
+
     fn undated_action(&mut self, time: Timestamp) -> Action {
+        if self.shape.limits > 0.0 && self.rng.chance(self.shape.limits) {
+            return Action::AccountOp(self.limits_op(time));
+        }
         if self.shape.cards > 0.0 && self.rng.chance(self.shape.cards) {
             let (fresh, when) = (std::array::from_fn(|_| self.lend()), self.when(time));
             return Action::AccountOp(self.cards.next(self.rng.inner(), fresh, CLOSABLE, when));

@@ -241,6 +241,7 @@ fn outcome(receipt: &Receipt) -> Outcome {
             Reason::ExceedsHold => check::Reason::ExceedsHold,
             Reason::TooManyCaptures => check::Reason::TooManyCaptures,
             Reason::PeriodClosed => check::Reason::PeriodClosed,
+            Reason::LimitExceeded => check::Reason::LimitExceeded,
             Reason::BatchDeclined => check::Reason::BatchDeclined,
         }),
     };

@@ -97,6 +97,9 @@ pub enum Change {
     /// Move its balance to this account and close it, as one. It must not be frozen, below zero, or have
     /// anything held. The money moves in a [sweep](crate::Transfer::up_to) that has the change's id.
     CloseInto(AccountId),
+    /// Replace its limits. Loosening one takes a caller who is as high as any that set or repeated it, and so does
+    /// lifting a freeze.
+    Limits(tally_types::Limits),
 }
 
 /// The memo of an opening. The account is in the record's key.

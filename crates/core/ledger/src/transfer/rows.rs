@@ -71,7 +71,8 @@ pub(crate) fn join(parts: &[Part], ids: &[Key]) -> Result<Op, Invalid> {
         Put { .. } => last.op.action.clone(),
         Check | AddBefore { .. } | AddEach(_) | Force(_) | InTurn(_) | Sweep { .. }
         | SpendEach { .. } | Reserve { .. } | ReserveAllowance { .. } | Revise(_) | Release { .. }
-        | Take { .. } | Overrun { .. } | Delete | Relabel { .. } | Limit(_) | ClaimId(_) => {
+        | Take { .. } | Overrun { .. } | Delete | Relabel { .. } | Limit(_) | Restrict(_)
+        | ClaimId(_) => {
             unreachable!("a transfer has no such operation of its own")
         }
     };

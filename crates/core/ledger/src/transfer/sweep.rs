@@ -83,7 +83,7 @@ impl Transfer {
         Some(Op {
             key: keys::step(self.payer(), self.id(), Step::Change),
             expect: Expect::Anything,
-            action: Action::ClaimId(Memo::Change { currency, change }.encode()),
+            action: Action::ClaimId(Memo::Change { currency, change, days: None }.encode()),
         })
     }
 }

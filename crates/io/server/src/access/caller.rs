@@ -20,7 +20,7 @@ use tally_ledger::{
     actions::{Actor, LoggedAction, Operation},
 };
 use tally_security::{Permission, Role};
-use tally_types::{DataRequest, Denial, Failure, Refusal, Request, Response};
+use tally_types::{Authority, DataRequest, Denial, Failure, Refusal, Request, Response};
 use tokio::sync::Mutex;
 
 use super::Grant;
@@ -88,6 +88,16 @@ impl Caller {
         self.role.may(Permission::GrantCredit)
     }
 
+    /// What it counts for when it sets or lifts a freeze or a limit, if it has a token. Rows store these ranks.
+    fn authority(&self) -> Option<Authority> {
+        let rank = match self.role {
+            Role::App | Role::Auditor | Role::Monitor => 0,
+            Role::Treasurer => 1,
+            Role::Admin => 2,
+        };
+        self.grant.as_ref().map(|_| Authority { rank, is_unconfined: self.tenant.is_none() })
+    }
+
     /// Sends a transfer through `gateway`, by way of the action log if it is forced.
     pub async fn transfer(&self, gateway: &Client, transfer: &Transfer) -> Result<Receipt, Error> {
         if transfer.is_forced() {
@@ -115,7 +125,11 @@ impl Caller {
         }
         match (&operation, request) {
             (_, Request::Data(DataRequest::Commit(transaction))) => {
-                let ops = &mut Arc::make_mut(transaction).ops;
+                let transaction = Arc::make_mut(transaction);
+                if let Some(authority) = self.authority() {
+                    tally_ledger::authorize(transaction, authority);
+                }
+                let ops = &mut transaction.ops;
                 let first_claim = ops.partition_point(|op| !op.action.is_claim());
                 ops.insert(first_claim, operation.logging(&self.actor(), 0));
                 Ok(())

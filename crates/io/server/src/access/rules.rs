@@ -65,6 +65,7 @@ pub const OPERATIONS: &[(&str, &str, Permission)] = &[
     ("POST /v1/accounts/{account}/unfreeze",          "Ledger/UnfreezeAccount",  Write),
     ("POST /v1/accounts/{account}/close",             "Ledger/CloseAccount",     Write),
     ("POST /v1/accounts/{account}/credit_limit",      "Ledger/SetCreditLimit",   Write),
+    ("POST /v1/accounts/{account}/limits",            "Ledger/SetLimits",        Write),
     ("POST /v1/accounts/{account}/metadata",          "Ledger/SetMetadata",      Write),
     ("POST /v1/periods/close",                        "Ledger/ClosePeriod",      Write),
 
@@ -142,6 +143,7 @@ pub fn of_stream_call(call: &Call) -> Permission {
         | Call::FreezeAccount(_)
         | Call::UnfreezeAccount(_)
         | Call::SetCreditLimit(_)
+        | Call::SetLimits(_)
         | Call::SetMetadata(_)
         | Call::OpenAccount(_)
         | Call::PlaceHold(_)

@@ -301,6 +301,18 @@ impl From<Page> for ChangePage {
     }
 }
 
+impl Change {
+    /// Takes the limits out of a change of the kind `limits_set`.
+    pub fn take_limits(&mut self) -> client::Limits {
+        client::Limits {
+            min_balance: self.min_balance.take(),
+            max_balance: self.max_balance.take(),
+            block_debits: self.block_debits.take().unwrap_or_default(),
+            daily_debits: self.daily_debits.take(),
+        }
+    }
+}
+
 impl From<&Event> for Change {
     fn from(event: &Event) -> Self {
         let (timestamp, account) = (event.timestamp.0, Some(event.account().0));
@@ -370,6 +382,13 @@ impl From<&Event> for Change {
                     client::Change::CreditLimit(limit) => {
                         Self { credit_limit: Some(*limit), ..of_account("credit_limit_set") }
                     }
+                    client::Change::Limits(limits) => Self {
+                        min_balance: limits.min_balance,
+                        max_balance: limits.max_balance,
+                        block_debits: flag(limits.block_debits),
+                        daily_debits: limits.daily_debits,
+                        ..of_account("limits_set")
+                    },
                     client::Change::Metadata(text) => {
                         Self { metadata: metadata(text), ..of_account("metadata_set") }
                     }

@@ -304,6 +304,11 @@ impl Account {
             credit_limit: account.credit_limit,
             name: None,
             metadata: None,
+            min_balance: account.limits.min_balance,
+            max_balance: account.limits.max_balance,
+            block_debits: flag(account.limits.block_debits),
+            daily_debits: account.limits.daily_debits,
+            debited_today: account.debited_today,
         }
     }
 }

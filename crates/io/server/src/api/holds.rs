@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tally_client::{
-    self as client, AccountId, CaptureOptions, Change, Portion, Reference, TransferId, When,
+    self as client, AccountId, CaptureOptions, Change, Denial, Error, Portion, Reference,
+    TransferId, When,
 };
 
 use super::{
@@ -12,6 +13,8 @@ use super::{
     cursors,
 };
 use crate::{access::Caller, proto::*};
+
+const OUTRANKED: &str = "this would lift a freeze or loosen a limit that was set by a higher role, or by a token that is not confined";
 
 impl Api {
     pub async fn place_hold(&self, hold: Hold) -> Result<HoldReceipt> {
@@ -173,6 +176,14 @@ impl Api {
         self.change(caller, "set_credit_limit", request.account, request.id, change).await
     }
 
+    pub async fn set_limits(&self, caller: &Caller, request: SetLimitsRequest) -> Result<Receipt> {
+        let SetLimitsRequest { account, id, min_balance, max_balance, block_debits, daily_debits } =
+            request;
+        let block_debits = block_debits.unwrap_or_default();
+        let limits = tally_client::Limits { min_balance, max_balance, block_debits, daily_debits };
+        self.change(caller, "set_limits", account, id, Change::Limits(limits)).await
+    }
+
     pub async fn set_metadata(
         &self,
         caller: &Caller,
@@ -195,7 +206,15 @@ impl Api {
             let missing = "is required, so that a retry cannot make the change twice";
             let id = TransferId::new(&id.ok_or_else(|| Problem::invalid("id", missing))?)?;
             let client = caller.acting_through(self.client());
-            let made = client.change_account(AccountId(account), &id, change).await?;
+            let is_own = caller.tenant.is_none_or(|tenant| tenant.has(AccountId(account)));
+            let may_be_outranked = is_own && change.may_lift();
+            let made = client.change_account(AccountId(account), &id, change).await;
+            let made = made.map_err(|error| match error {
+                Error::Denied(Denial::Forbidden) if may_be_outranked => {
+                    Problem::because(error, OUTRANKED)
+                }
+                error => error.into(),
+            })?;
             Ok(Receipt::of_change(made.ok_or_else(|| Problem::no_account(account))?))
         };
         self.metrics.observe(operation, make).await

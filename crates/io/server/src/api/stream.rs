@@ -350,6 +350,7 @@ async fn run(api: &Api, caller: &Caller, call: Call) -> Result<Reply> {
         Call::SetCreditLimit(request) => {
             Reply::Receipt(api.set_credit_limit(caller, request).await?)
         }
+        Call::SetLimits(request) => Reply::Receipt(api.set_limits(caller, request).await?),
         Call::SetMetadata(request) => Reply::Receipt(api.set_metadata(caller, request).await?),
         Call::ListTaggedTransfers(request) => {
             Reply::Transfers(api.list_tagged_transfers(request).await?)
@@ -401,6 +402,7 @@ fn weight(call: &Call) -> usize {
         | Call::FreezeAccount(_)
         | Call::UnfreezeAccount(_)
         | Call::SetCreditLimit(_)
+        | Call::SetLimits(_)
         | Call::SetMetadata(_)
         | Call::FindAccount(_)
         | Call::GetTransfer(_)

@@ -33,6 +33,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(unfreeze_account))
         .routes(routes!(close_account))
         .routes(routes!(set_credit_limit))
+        .routes(routes!(set_limits))
         .routes(routes!(get_metadata, set_metadata))
 }
 
@@ -57,7 +58,7 @@ struct NewCapture {
     /// Lets the `amount` or the `legs` of a final capture exceed what is left of the hold. The excess is
     /// judged as a debit.
     over: Option<bool>,
-    /// Passes credit limits and freezes. It needs a treasurer's or an admin's token.
+    /// Passes all limits and freezes. It needs a treasurer's or an admin's token.
     force: Option<bool>,
     /// Any JSON value of up to 16 KiB, in place of the hold's.
     #[serde(default, with = "verbatim")]
@@ -131,6 +132,29 @@ struct CreditLimitChange {
     #[serde(with = "decimal")]
     #[schema(value_type = String)]
     credit_limit: i64,
+}
+
+/// A limit that is left out is removed. A write that would break one is declined as `limit_exceeded`.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct LimitsChange {
+    /// Names the change, so that it is made once however often it is sent.
+    #[schema(value_type = String, required)]
+    id: Option<String>,
+    /// No debit or hold may take what is available below this.
+    #[serde(default, with = "decimal")]
+    #[schema(value_type = Option<String>, pattern = "^[0-9]{1,19}$")]
+    min_balance: Option<i64>,
+    /// No credit may take the balance above this.
+    #[serde(default, with = "decimal")]
+    #[schema(value_type = Option<String>, pattern = "^[0-9]{1,19}$")]
+    max_balance: Option<i64>,
+    /// Whether every debit, hold and capture is declined. Credits go on.
+    block_debits: Option<bool>,
+    /// No debit or hold may take the day's debits, together with all that is held, above this.
+    #[serde(default, with = "decimal")]
+    #[schema(value_type = Option<String>, pattern = "^[0-9]{1,19}$")]
+    daily_debits: Option<i64>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -311,6 +335,24 @@ async fn set_credit_limit(
 ) -> Outcome<Receipt> {
     let request = SetCreditLimitRequest { account: number("account", &account)?, id, credit_limit };
     api.set_credit_limit(&caller, request).await.map(outcome)
+}
+
+/// Replaces an account's limits. Loosening one takes a role as high as any that set or repeated it.
+#[utoipa::path(post, path = "/v1/accounts/{account}/limits",
+    request_body = LimitsChange, params(("account" = String, Path)), responses(
+    (status = 200, body = Receipt, description = "Set."),
+    (status = 422, body = Receipt, description = "Declined.")))]
+async fn set_limits(
+    State(api): State<Arc<Api>>,
+    Segments(account): Segments<String>,
+    caller: Caller,
+    Payload(change): Payload<LimitsChange>,
+) -> Outcome<Receipt> {
+    let LimitsChange { id, min_balance, max_balance, block_debits, daily_debits } = change;
+    let account = number("account", &account)?;
+    let request =
+        SetLimitsRequest { account, id, min_balance, max_balance, block_debits, daily_debits };
+    api.set_limits(&caller, request).await.map(outcome)
 }
 
 /// Replaces an account's metadata.

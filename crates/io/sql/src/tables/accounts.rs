@@ -8,7 +8,7 @@ use tally_types::{ScanKind, Scanned, Timestamp, When};
 use crate::{
     bounds,
     table::{
-        Column::{Amount, Flag, Id, MaybeText, Metadata, Text},
+        Column::{Amount, Flag, Id, MaybeAmount, MaybeText, Metadata, Text},
         LOOKUP_WINDOW, Pages, Reading, Source, Table,
     },
 };
@@ -34,6 +34,11 @@ pub const TABLE: Table<Row> = Table {
         ("state", Text(|it| it.account.state.as_str())),
         ("name", MaybeText(|it| Some(it.name.as_ref()?.as_str()))),
         ("metadata", Metadata(|it| &it.metadata)),
+        ("min_balance", MaybeAmount(|it| it.account.limits.min_balance)),
+        ("max_balance", MaybeAmount(|it| it.account.limits.max_balance)),
+        ("block_debits", Flag(|it| it.account.limits.block_debits)),
+        ("daily_debits", MaybeAmount(|it| it.account.limits.daily_debits)),
+        ("debited_today", MaybeAmount(|it| it.account.debited_today)),
     ],
     source: Source::Indexed {
         look_up: by_name,

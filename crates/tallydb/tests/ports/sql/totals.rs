@@ -98,3 +98,13 @@ fn a_conversion_has_no_one_currency_or_amount_however_its_accounts_are_numbered(
         assert_eq!(cluster.sql(&query), expected, "{query}");
     }
 }
+
+#[test]
+fn accounts_have_their_limits() {
+    let cluster = Cluster::start(1);
+    let limits = json!({"id": "a", "min_balance": 1, "block_debits": true, "daily_debits": 3});
+    cluster.post("/v1/accounts/2/limits", limits).ok();
+    let query = "SELECT id, min_balance, max_balance, block_debits, daily_debits, debited_today \
+                 FROM accounts WHERE id > 1 ORDER BY id";
+    assert_eq!(cluster.sql(query), "2|1||t|3|0\n300|||f||");
+}

@@ -80,11 +80,11 @@ impl Follower {
     }
 }
 
-fn translate(change: proto::Change) -> anyhow::Result<(u64, Change)> {
+fn translate(mut change: proto::Change) -> anyhow::Result<(u64, Change)> {
     if change.kind == "transfer" && change.hold.is_some() {
         return Ok((change.timestamp, translate_capture(change)?));
     }
-    let timestamp = Timestamp(change.timestamp);
+    let (timestamp, limits) = (Timestamp(change.timestamp), change.take_limits());
     let id = change.id.unwrap_or_default();
     let Some(account) = change.account.map(AccountId) else {
         let sent = proto::Transfer { id, legs: change.legs, ..Default::default() };
@@ -112,6 +112,7 @@ fn translate(change: proto::Change) -> anyhow::Result<(u64, Change)> {
         "account_unfrozen" => client::Change::Unfreeze,
         "account_closed" => client::Change::Close,
         "credit_limit_set" => client::Change::CreditLimit(change.credit_limit.context("no limit")?),
+        "limits_set" => client::Change::Limits(limits),
         "metadata_set" => client::Change::Metadata(change.metadata.unwrap_or_default()),
         other => bail!("a change with an account is of the kind {other}"),
     };

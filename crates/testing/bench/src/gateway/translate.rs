@@ -147,6 +147,7 @@ fn status(status: &str, reason: Option<String>, account: Option<u64>) -> Result<
                 AccountClosed,
                 CurrencyMismatch,
                 Overflow,
+                LimitExceeded,
             ];
             let reason = reasons.into_iter().find(|reason| reason.as_str() == name);
             Ok(Status::Declined {

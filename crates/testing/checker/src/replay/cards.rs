@@ -8,7 +8,11 @@ use crate::{
 impl Links {
     /// Whether `reason` is no obstacle to its write.
     pub(super) fn passes(&self, reason: Reason) -> bool {
-        self.is_forced && matches!(reason, Reason::InsufficientFunds | Reason::AccountFrozen)
+        self.is_forced
+            && matches!(
+                reason,
+                Reason::InsufficientFunds | Reason::AccountFrozen | Reason::LimitExceeded
+            )
     }
 }
 
@@ -17,7 +21,11 @@ impl Replay {
     pub(super) fn unnamed_legs(&self, assertion: &Assertion) -> Option<Legs> {
         let Assertion::Transfer { id, act, legs, .. } = assertion else { return None };
         if self.links.sweeps.is_some() {
-            let amount = self.available(id.payer).clamp(0, legs[1].amount.into()) as i64;
+            let most = self.sweepable(id.payer).filter(|_| self.links.sweeps == Some(false));
+            let amount = self
+                .available(id.payer)
+                .min(most.unwrap_or(i128::MAX))
+                .clamp(0, legs[1].amount.into()) as i64;
             return Some(Legs::from_slice(&[
                 Leg { amount: -amount, ..legs[0] },
                 Leg { amount, ..legs[1] },
@@ -162,6 +170,14 @@ impl Replay {
             Reason::AccountNotEmpty => {
                 let is_held = self.lifecycles.of(id.payer).held > 0;
                 self.links.sweeps == Some(true) && (is_held || self.available(id.payer) < 0)
+            }
+            // A block declines it even if it would move nothing.
+            Reason::LimitExceeded
+                if suspects.iter().any(|leg| leg.account == id.payer)
+                    && self.links.sweeps == Some(false)
+                    && self.lifecycles.of(id.payer).limited.limits.is_blocked =>
+            {
+                true
             }
             _ => self.may_decline(id, Act::Pay, suspects, reason),
         }

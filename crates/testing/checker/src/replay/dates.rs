@@ -30,6 +30,10 @@ impl Dates {
         }
     }
 
+    pub fn day_of(&self, timestamp: u64) -> u32 {
+        self.zone.day_of(timestamp)
+    }
+
     pub fn close(&mut self, day: u32) {
         self.closed_through = self.closed_through.max(Some(day));
     }

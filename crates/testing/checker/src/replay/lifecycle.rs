@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use foldhash::fast::FixedState;
 use smallvec::SmallVec;
 
-use super::Replay;
+use super::{Pending, Replay, limits::Limited};
 use crate::{
     Act, Fact, LatestStart, Leg, Legs, Reason, Stage, State, TransferId, Violation, step::Step,
 };
@@ -20,6 +20,7 @@ const MAX_CAPTURES: u32 = 1000;
 pub struct Lifecycle {
     pub state: State,
     pub credit_limit: i64,
+    pub limited: Limited,
     /// The sum of its debits in the holds that are in force, and how many those are.
     pub held: i128,
     holds: u32,
@@ -68,11 +69,19 @@ pub struct Lifecycles {
     pub(super) holds: HashMap<TransferId, Hold, FixedState>,
     /// The holds in force, by when they expire.
     due: BTreeSet<(u64, TransferId)>,
+    /// The day of the step that is being taken.
+    pub today: u32,
 }
 
 impl Lifecycles {
     pub fn of(&self, account: u64) -> Lifecycle {
-        self.accounts.get(&account).copied().unwrap_or_default()
+        let lifecycle = self.accounts.get(&account).copied().unwrap_or_default();
+        Lifecycle { limited: lifecycle.limited.on(self.today), ..lifecycle }
+    }
+
+    /// Takes an entry of an account.
+    pub fn count(&mut self, account: u64, amount: i64) {
+        self.accounts.entry(account).and_modify(|it| it.limited.count(amount, self.today));
     }
 
     pub fn stage(&self, id: TransferId) -> Option<Stage> {
@@ -219,7 +228,11 @@ impl Replay {
                 }
             }
             for leg in legs {
-                let mut held = *leg;
+                let (mut held, reason) = (*leg, Reason::LimitExceeded);
+                if self.is_blocked(leg) && !self.links.passes(reason) {
+                    let account = leg.account;
+                    self.report.add(Violation::WrongCommit { id: transfer, at, account, reason });
+                }
                 if self.links.is_over {
                     let excess = self.lifecycles.holds[&id].excess(leg);
                     self.admit(transfer, &Leg { amount: excess.amount.min(0), ..excess }, at);
@@ -277,16 +290,17 @@ impl Replay {
             return self.report.add(Violation::WrongCommit { id, at, account, reason });
         }
         let lifecycle = self.lifecycles.accounts.entry(account).or_default();
-        let before = (lifecycle.state, lifecycle.credit_limit);
+        let before = (lifecycle.state, lifecycle.credit_limit, lifecycle.limited.limits);
         match act {
             Act::Freeze => lifecycle.state = State::Frozen,
             Act::Unfreeze => lifecycle.state = State::Open,
             Act::Close => lifecycle.state = State::Closed,
             Act::Limit(limit) => lifecycle.credit_limit = limit,
+            Act::Restrict(limits) => lifecycle.limited.replace(limits),
             Act::Annotate(digest) => lifecycle.metadata = digest,
             _ => unreachable!("not a change"),
         }
-        let differs = before != (lifecycle.state, lifecycle.credit_limit);
+        let differs = before != (lifecycle.state, lifecycle.credit_limit, lifecycle.limited.limits);
         if let Some(known) = self.seen(account)
             && differs
         {
@@ -304,10 +318,10 @@ impl Replay {
     ) -> bool {
         let any = |tested: fn(i64) -> i64| {
             let mut legs = legs.iter().map(|leg| Leg { amount: tested(leg.amount), ..*leg });
-            legs.any(|leg| self.may_object(0, &leg, reason))
+            legs.any(|leg| self.may_object(Pending::default(), &leg, reason))
         };
         match act {
-            Act::Pay => self.may_object_in_turn(|_| 0, legs, reason),
+            Act::Pay => self.may_object_in_turn(|_| Pending::default(), legs, reason),
             Act::Hold { .. } if reason == Reason::TooManyHolds => {
                 debits(legs).any(|leg| self.lifecycles.of(leg.account).holds >= MAX_HOLDS)
             }
@@ -316,6 +330,7 @@ impl Replay {
             Act::Capture => match (reason, self.lifecycles.holds.get(&id)) {
                 (Reason::ExceedsHold, Some(hold)) => legs.iter().any(|leg| !hold.covers(leg)),
                 (Reason::TooManyCaptures, Some(hold)) => hold.captures >= MAX_CAPTURES,
+                (Reason::LimitExceeded, _) if legs.iter().any(|leg| self.is_blocked(leg)) => true,
                 _ => any(|amount| amount.max(0)),
             },
             Act::Void => false,
@@ -346,6 +361,10 @@ impl Replay {
             Fact::Swept { id, .. } => Fact::Swept { id, amount: self.swept.get(&id).copied() },
             Fact::Reference { digest, .. } => {
                 Fact::Reference { digest, owner: self.linked.owner_of(digest) }
+            }
+            Fact::Limits { .. } => {
+                let Limited { limits, debited, .. } = lifecycle.limited;
+                Fact::Limits { account, limits, debited: debited.try_into().unwrap_or(i64::MAX) }
             }
             Fact::Metadata { .. } => Fact::Metadata { account, digest: lifecycle.metadata },
             Fact::UnknownHold { id, .. } => match self.lifecycles.stage(id) {

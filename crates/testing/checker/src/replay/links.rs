@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use foldhash::fast::FixedState;
 
-use super::{Decline, Replay};
+use super::{Decline, Pending, Replay};
 use crate::{Act, LatestStart, Leg, Legs, Reason, Request, TransferId, Violation, step::Context};
 
 pub struct Linked {
@@ -142,8 +142,8 @@ impl Replay {
     }
 }
 
-/// What these requests add to an account.
-pub(super) fn sum<'a>(requests: impl Iterator<Item = &'a Request>, account: u64) -> i128 {
+/// What these requests do to an account.
+pub(super) fn sum<'a>(requests: impl Iterator<Item = &'a Request>, account: u64) -> Pending {
     let legs = requests.flat_map(|request| &request.legs).filter(|leg| leg.account == account);
-    legs.map(|leg| i128::from(leg.amount)).sum()
+    legs.fold(Pending::default(), Pending::after)
 }

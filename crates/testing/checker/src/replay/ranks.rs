@@ -1,6 +1,6 @@
 //! The documented order of reasons. A decline is wrong if it hides one that comes before its own, true as its own may be.
 
-use super::{Decline, Replay, in_turn, lifecycle::over, links::sum};
+use super::{Decline, OBJECTIONS, Pending, Replay, in_turn, lifecycle::over, links::sum};
 use crate::{Act, Reason, Request, step::Context};
 
 impl Replay {
@@ -41,10 +41,9 @@ impl Replay {
         in_turn(legs).enumerate().find_map(|(turn, leg)| {
             let account = self.accounts.get(&leg.account).filter(|account| !account.doubtful)?;
             let own = in_turn(legs).take(turn).filter(|own| own.account == leg.account);
-            let own: i128 = own.map(|own| i128::from(own.amount)).sum();
-            let pending = sum(earlier.iter(), leg.account) + own;
+            let pending = own.fold(sum(earlier.iter(), leg.account), Pending::after);
             let lifecycle = self.lifecycles.of(leg.account);
-            [AccountFrozen, AccountClosed, CurrencyMismatch, InsufficientFunds, Overflow]
+            OBJECTIONS
                 .into_iter()
                 .find(|reason| account.objects(&lifecycle, pending, leg, *reason) == Some(true))
         })

@@ -1,6 +1,8 @@
 //! Recoveries from survivors that have missed some change, and the other uses of the same steps.
 
-use tally_client::{AccountId, Cluster, Verification, Via, When};
+use tally_client::{
+    AccountId, Change, Cluster, Limits, Reason, Status, TransferId, Verification, Via, When,
+};
 use tally_ledger::keys;
 use tally_recovery::{Applied, Orders, Refusal};
 use tally_sim::{BANK, Disk, Layout, Scene, World, ms};
@@ -404,4 +406,19 @@ fn old_snapshots_of_a_majority_do_not_vouch_for_their_range() {
         let Verification::Shut(gap, _) = verification else { panic!("{verification:?}") };
         assert!(gap.intact_through < torn);
     }
+}
+
+#[test]
+fn a_recovery_keeps_an_accounts_limits_and_its_days_count() {
+    let mut scene = cluster();
+    let limits = Change::Limits(Limits { daily_debits: Some(3), ..Limits::default() });
+    let id = TransferId::new("daily").unwrap();
+    scene.ask(async move |client| client.raw.change_account(AccountId(BOB), &id, limits).await);
+    let pay = |scene: &mut Scene, id| {
+        scene.ask(async move |client| client.raw.transfer(&transfer(id, BOB, CAROL)).await).status
+    };
+    assert_eq!(pay(&mut scene, "first"), Status::Committed);
+    go_on_without(&mut scene, &[1, 2, 3]);
+    let second = pay(&mut scene, "second");
+    assert!(matches!(second, Status::Declined { reason: Reason::LimitExceeded, .. }), "{second:?}");
 }

@@ -32,6 +32,8 @@ pub enum AccountOp {
     OpenHolds(AccountId),
     Balance(AccountId, When),
     Metadata(AccountId, When),
+    /// Reads an account for its limits.
+    Limits(AccountId, When),
     Payment(PaymentOp),
     Dated(super::DatedOp),
     Card(Box<super::CardOp>),
@@ -139,6 +141,12 @@ impl AccountOp {
                 let Some(fact) = fact else { return Ok(absent(id, when, read.timestamp)) };
                 (when, read.timestamp, fact)
             }
+            Self::Limits(id, when) => {
+                let read = client.balance(id, when).await?;
+                let Some(found) = read.value else { return Ok(absent(id, when, read.timestamp)) };
+                let (limits, debited) = (limits(found.limits), found.debited_today.unwrap_or(0));
+                (when, read.timestamp, Fact::Limits { account: id.0, limits, debited })
+            }
             Self::Metadata(id, when) => {
                 let read = client.metadata(id, when).await?;
                 let Some(text) = read.value else { return Ok(absent(id, when, read.timestamp)) };
@@ -194,7 +202,12 @@ pub(super) fn act(change: &Change) -> Act {
         Change::Close | Change::CloseInto(_) => Act::Close,
         Change::CreditLimit(limit) => Act::Limit(*limit),
         Change::Metadata(text) => Act::Annotate(digest(text)),
+        Change::Limits(new) => Act::Restrict(limits(*new)),
     }
+}
+
+fn limits(it: tally_client::Limits) -> check::Limits {
+    check::Limits::new([it.min_balance, it.max_balance, it.daily_debits], it.block_debits)
 }
 
 /// Generates operations that race with each other.

@@ -5,8 +5,10 @@
 
 use bytes::{Buf, Bytes};
 use prost::encoding::decode_varint;
-use tally_client::{Account, Timestamp};
+use tally_client::{Account, Limits, Timestamp};
 use tally_types::wire::append_varint;
+
+use crate::proto::{self, stream_answer::Reply};
 
 /// The key of a field that is a number.
 const fn number(field: u8) -> u8 {
@@ -50,18 +52,33 @@ fn take_number(field: u8, bytes: &mut &[u8]) -> Option<u64> {
 /// Adds to an encoded `StreamAnswers` the answer that is an `account`, as it was `at` some moment.
 #[inline]
 pub fn append_answer(tag: u64, account: &Account, at: Timestamp, answers: &mut Vec<u8>) {
+    let Account {
+        id,
+        currency,
+        allow_negative,
+        credit_limit,
+        state,
+        balance,
+        available,
+        limits,
+        debited_today: _,
+    } = *account;
+    if limits != Limits::default() {
+        let reply = Reply::Account(proto::Account::new(account, at));
+        return super::append(tag, Ok(reply), answers);
+    }
     let signed = |value: i64| (value << 1 ^ value >> 63) as u64;
     append_short(1, answers, |answer| {
         append_number(1, tag, answer);
         append_short(4, answer, |bytes| {
-            append_number(1, account.id.0, bytes);
-            append_number(2, signed(account.balance), bytes);
-            append_number(3, signed(account.available), bytes);
+            append_number(1, id.0, bytes);
+            append_number(2, signed(balance), bytes);
+            append_number(3, signed(available), bytes);
             append_number(4, at.0, bytes);
-            append_short(5, bytes, |text| text.extend(account.currency.as_str().as_bytes()));
-            append_number(6, account.allow_negative.into(), bytes);
-            append_short(7, bytes, |text| text.extend(account.state.as_str().as_bytes()));
-            append_number(8, signed(account.credit_limit), bytes);
+            append_short(5, bytes, |text| text.extend(currency.as_str().as_bytes()));
+            append_number(6, allow_negative.into(), bytes);
+            append_short(7, bytes, |text| text.extend(state.as_str().as_bytes()));
+            append_number(8, signed(credit_limit), bytes);
         });
     });
 }
@@ -90,10 +107,7 @@ mod tests {
     use tally_client::{AccountId, Currency, State};
 
     use super::*;
-    use crate::proto::{
-        self, GetAccountRequest, StreamRequest, StreamRequests, stream_answer::Reply,
-        stream_request::Call,
-    };
+    use crate::proto::{GetAccountRequest, StreamRequest, StreamRequests, stream_request::Call};
 
     const NUMBERS: [u64; 7] = [0, 1, 127, 128, 1 << 40, 1 << 63, u64::MAX];
 
@@ -116,6 +130,8 @@ mod tests {
                 state: [State::Open, State::Frozen, State::Closed][other as usize % 3],
                 balance: number as i64,
                 available: !other as i64,
+                limits: Limits { block_debits: other == 127, ..Limits::default() },
+                debited_today: None,
             };
             let (at, mut by_hand, mut generated) = (Timestamp(other), Vec::new(), Vec::new());
             append_answer(number, &account, at, &mut by_hand);

@@ -8,6 +8,7 @@ import java.time.Instant;
  * @param available the balance, less the holds in force
  * @param name null if it was read by number and without details
  * @param metadata if it was read by name, or with details
+ * @param debitedToday what its daily limit has counted today, or null if it has none
  */
 public record Account(
     long id,
@@ -19,7 +20,9 @@ public record Account(
     State state,
     Instant time,
     String name,
-    String metadata) {
+    String metadata,
+    Limits limits,
+    Long debitedToday) {
   public enum State {
     OPEN,
     FROZEN,

@@ -32,4 +32,5 @@ public record Change(
     List<String> tags,
     boolean force,
     boolean upTo,
-    LocalDate through) {}
+    LocalDate through,
+    Limits limits) {}

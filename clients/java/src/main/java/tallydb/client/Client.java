@@ -49,6 +49,7 @@ import tallydb.v1.ListEntriesRequest;
 import tallydb.v1.ListHoldsRequest;
 import tallydb.v1.ListTaggedRequest;
 import tallydb.v1.SetCreditLimitRequest;
+import tallydb.v1.SetLimitsRequest;
 import tallydb.v1.SetMetadataRequest;
 import tallydb.v1.Statement;
 import tallydb.v1.StreamAnswer;
@@ -197,7 +198,7 @@ public final class Client implements AutoCloseable {
     return write(request().setFreezeAccount(change(account, id)));
   }
 
-  /** Ends a freeze. */
+  /** Ends a freeze. That takes a role as high as any that set or repeated it. */
   public CompletableFuture<Receipt> unfreezeAccount(long account, String id) {
     return write(request().setUnfreezeAccount(change(account, id)));
   }
@@ -216,6 +217,18 @@ public final class Client implements AutoCloseable {
   public CompletableFuture<Receipt> setCreditLimit(long account, String id, long creditLimit) {
     var message = SetCreditLimitRequest.newBuilder().setAccount(account).setId(id);
     return write(request().setSetCreditLimit(message.setCreditLimit(creditLimit)));
+  }
+
+  /**
+   * Replaces the account's limits. Loosening one takes a role as high as any that set or repeated
+   * it.
+   */
+  public CompletableFuture<Receipt> setLimits(long account, String id, Limits limits) {
+    var message = SetLimitsRequest.newBuilder().setAccount(account).setId(id);
+    set(message::setMinBalance, limits.minBalance());
+    set(message::setMaxBalance, limits.maxBalance());
+    set(message::setDailyDebits, limits.dailyDebits());
+    return write(request().setSetLimits(message.setBlockDebits(limits.blockDebits())));
   }
 
   /** Replaces the account's metadata, or with null clears it. */

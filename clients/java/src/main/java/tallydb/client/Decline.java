@@ -25,6 +25,7 @@ public record Decline(Reason reason, long account) {
     TOO_MANY_CAPTURES,
     ACCOUNT_NOT_EMPTY,
     PERIOD_CLOSED,
+    LIMIT_EXCEEDED,
     /** A reason that is newer than this library. */
     OTHER
   }

@@ -184,7 +184,13 @@ final class Messages {
         named(it.getState(), Account.State.OTHER),
         fromTimestamp(it.getTimestamp()),
         orNull(it.getName()),
-        orNull(it.getMetadata()));
+        orNull(it.getMetadata()),
+        new Limits(
+            it.hasMinBalance() ? it.getMinBalance() : null,
+            it.hasMaxBalance() ? it.getMaxBalance() : null,
+            it.getBlockDebits(),
+            it.hasDailyDebits() ? it.getDailyDebits() : null),
+        it.hasDebitedToday() ? it.getDebitedToday() : null);
   }
 
   static Snapshot fromBalances(tallydb.v1.Balances snapshot) {
@@ -292,7 +298,16 @@ final class Messages {
         List.copyOf(it.getTagsList()),
         it.getForce(),
         it.getUpTo(),
-        it.hasThrough() ? LocalDate.parse(it.getThrough()) : null);
+        it.hasThrough() ? LocalDate.parse(it.getThrough()) : null,
+        it.getKind().equals("limits_set") ? fromLimits(it) : null);
+  }
+
+  private static Limits fromLimits(tallydb.v1.Change it) {
+    return new Limits(
+        it.hasMinBalance() ? it.getMinBalance() : null,
+        it.hasMaxBalance() ? it.getMaxBalance() : null,
+        it.getBlockDebits(),
+        it.hasDailyDebits() ? it.getDailyDebits() : null);
   }
 
   private static RecordedCapture fromCapture(tallydb.v1.Capture it) {

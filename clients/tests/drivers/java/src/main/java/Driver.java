@@ -53,6 +53,7 @@ public class Driver {
       LocalDate afterDay,
       long stalenessMs,
       long creditLimit,
+      Limits limits,
       Long sweepTo,
       boolean over,
       boolean force,
@@ -133,6 +134,7 @@ public class Driver {
       case "unfreezeAccount" -> client.unfreezeAccount(r.account, r.id);
       case "closeAccount" -> client.closeAccount(r.account, r.id, r.sweepTo);
       case "setCreditLimit" -> client.setCreditLimit(r.account, r.id, r.creditLimit);
+      case "setLimits" -> client.setLimits(r.account, r.id, r.limits);
       case "setMetadata" -> client.setMetadata(r.account, r.id, r.metadata);
       case "closePeriod" -> client.closePeriod(r.id, day);
       case "balances" ->
