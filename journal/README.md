@@ -13,6 +13,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [hot-accounts.md](hot-accounts.md): escrow, so that writes to one account run side by side
 - [convoys.md](convoys.md): who waits and who aborts when money is scarce
 - [scarce-money.md](scarce-money.md): gaps between credits, retries that keep their age, and commits that a row hears of early
+- [hostile-mix.md](hostile-mix.md): why its tail is three plain commits, and additions that settle on an implicit commit
 - [holds.md](holds.md): reservations that expire with nothing running
 - [adjustments.md](adjustments.md): changing a hold that others quote, and forcing a debit past escrow
 - [sweeps.md](sweeps.md): an amount that the payer's row measures
@@ -20,6 +21,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [many-holds.md](many-holds.md): a summary in the row, and a log of reservations in its history
 - [merchants-reads.md](merchants-reads.md): revocable votes, so that reads pass the credits of a stalled node
 - [frozen-payers.md](frozen-payers.md): settling past such credits, a pile that follows the node's memory, and how many one account takes
+- [merchants-pile.md](merchants-pile.md): inheriting and sweeping a pile of intents without holding up the node, and the model of settling early
 - [lists-of-prepares.md](lists-of-prepares.md): why prepares stay single calls, and what a tenure's time goes to
 - [account-names.md](account-names.md): a unique index, ids picked at random, and a cache that nothing invalidates
 - [tags.md](tags.md): a row's history as a posting list, and which queries SQL may answer from an index

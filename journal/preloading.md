@@ -37,4 +37,4 @@ It is asked for inside the tenure, which opens only once the engine has the whol
 So the one danger is a row that is loaded, written and evicted while the page is on its way. The collector meets the same danger by stopping all eviction, but a scan can wait long behind an audit.
 Here eviction goes on, and the page is dropped and asked for again.
 
-A page that cannot be read ends the preloading, and does not end the tenure, as a failed look-up would.
+A page that cannot be read is asked for again once further misses have paid for it. It does not end the tenure, as a failed look-up would.
