@@ -10,6 +10,7 @@ mod claims;
 mod contention;
 mod decline;
 mod intake;
+mod open_id;
 mod recheck;
 mod records;
 mod round;
@@ -21,14 +22,13 @@ use tally_types::{
     ArchiveFault, Attempt, Decision, Failure, Intake, Key, Lead, Obstacle, Outcome, Overload,
     ProtocolRequest, Record, Refusal, Rejection, Response, Set, ShortHash, SlabHandle, SlabMap,
     Timestamp, Transaction, Uptime, Vote,
-    limits::transaction_weight,
     testhooks::{Bug, planted, reached},
 };
 
 use self::{
     answers::{answer, decision, reply_no_record},
-    contention::Contention,
     decline::Refused,
+    open_id::{OpenId, Waiting, first_commit},
     records::RecentRecords,
     round::{Conclusion, Round},
 };
@@ -71,77 +71,6 @@ pub(crate) enum Want {
     Refusal(Attempt),
     /// That the id get the outcome of another id's transaction. See `claims`.
     ClaimId(Box<IdClaim>),
-}
-
-#[derive(Debug)]
-struct Waiting {
-    caller: Caller,
-    want: Want,
-    since: Uptime,
-}
-
-/// An id whose record is being looked for, or made.
-#[derive(Debug, Default)]
-struct OpenId {
-    /// The attempt under way; `None` while the engine looks for the record, or the id is claimed.
-    round: Option<Round>,
-    is_claimed: bool,
-    waiting: SmallVec<[Waiting; 1]>,
-    /// The timestamp for the next attempt. The first is taken on arrival, so that commit wait runs
-    /// while the engine looks.
-    stamped: Option<Timestamp>,
-    /// Most ids meet none.
-    contention: Option<Box<Contention>>,
-    /// How much more it counts for than a plain transfer does. Copies of a plain transfer add nothing.
-    extra_weight: isize,
-}
-
-impl OpenId {
-    fn contention(&mut self) -> &mut Contention {
-        self.contention.get_or_insert_default()
-    }
-
-    /// The weight of all copies of the transaction that wait, or of the attempt that runs for them.
-    /// A recovery or a claim weighs nothing: it lasts as long as another range is down, and is bounded
-    /// by its own range's locks.
-    fn weight(&self) -> usize {
-        let copies = self.waiting.iter().map(|waiting| match &waiting.want {
-            Want::Commit(transaction) => transaction.weight(),
-            Want::Find | Want::Decision(_) | Want::Refusal(_) | Want::ClaimId(_) => 0,
-        });
-        let staged = match &self.round {
-            Some(round) if round.is_recovery() => 0,
-            Some(round) => transaction_weight(round.rows().len(), round.memo().len()),
-            None => usize::from(!self.is_claimed),
-        };
-        staged.max(copies.sum())
-    }
-
-    /// Whether it is claimed, or in recovery.
-    #[inline]
-    fn awaits_others(&self) -> bool {
-        self.is_claimed || self.round.as_ref().is_some_and(Round::is_recovery)
-    }
-
-    /// Whether it may not weigh what a plain transfer does.
-    #[inline]
-    fn is_uneven(&self) -> bool {
-        self.extra_weight != 0 || self.awaits_others()
-    }
-
-    /// Has it count for its [weight](Self::weight), in the sum of all `extra` weights too.
-    fn weigh(&mut self, extra: &mut isize) {
-        let own = self.weight().cast_signed() - 1;
-        *extra += own - mem::replace(&mut self.extra_weight, own);
-    }
-}
-
-/// The place of the first caller that wants a commit, and its transaction. That copy runs.
-fn first_commit(waiting: &[Waiting]) -> Option<(usize, &Arc<Transaction>)> {
-    waiting.iter().enumerate().find_map(|(place, waiting)| match &waiting.want {
-        Want::Commit(transaction) => Some((place, transaction)),
-        _ => None,
-    })
 }
 
 /// Starts looking for an id's record unless it `is_unstored`, and loading the rows that a commit will need. Returns the
