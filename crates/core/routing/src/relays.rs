@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tally_types::{NodeId, Route, Uptime};
+use tally_types::{NodeId, Overload, Rejection, Route, Uptime};
 
 use crate::peers::Peers;
 
@@ -103,4 +103,17 @@ impl Relays {
         }
         best.map(|(_, voter)| voter)
     }
+}
+
+/// Whether a relay only passes such a rejection on. Going round the relay would then bring the same refusal, and
+/// double the load on a range that has too much already.
+pub(crate) fn is_leaseholders_refusal(rejection: &Rejection) -> bool {
+    use Overload::{
+        CommitWait, CrowdedAccount, DiskFull, Downstream, EngineBacklog, OpenCommits, RangeIntents,
+        RangeLog, RangeWaiters, WriteRate,
+    };
+    let Rejection::Overloaded(reason) = rejection else { return false };
+    let of_range = [CrowdedAccount, RangeLog, RangeIntents, RangeWaiters, DiskFull, Downstream];
+    let of_its_node = [OpenCommits, CommitWait, EngineBacklog, WriteRate];
+    of_range.contains(reason) || of_its_node.contains(reason)
 }

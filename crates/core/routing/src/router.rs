@@ -25,6 +25,7 @@ use crate::{
     backoff::backoff,
     peers::Peers,
     pending::{Owner, Pending, RESEND_AFTER, RequestState},
+    relays::is_leaseholders_refusal,
     search::{RouteVersion, Search, SearchTarget},
     table::Table,
 };
@@ -505,7 +506,7 @@ impl<T> Router<T> {
             }
             // It may be the relay's own trouble. The leaseholder will say if it is not.
             Rejection::Overloaded(_) | Rejection::Unavailable | Rejection::ClockUncertain
-                if pending.relayed =>
+                if pending.relayed && !is_leaseholders_refusal(&rejection) =>
             {
                 self.peers.avoid_relay(now, from);
                 self.dispatch(now, serial);

@@ -39,6 +39,18 @@ fn a_relay_that_fails_costs_one_call_a_little_time_and_the_next_none() {
 }
 
 #[test]
+fn a_refusal_that_a_relay_only_passes_on_costs_no_second_copy_and_the_relay_is_kept() {
+    for reason in [Overload::Downstream, Overload::RangeIntents, Overload::OpenCommits] {
+        let mut world = in_zone(2, 0);
+        world.set([1, 2], Mood::Rejecting(Rejection::Overloaded(reason)));
+        assert_eq!(world.ask(write(5)), Err(Failure::Overloaded));
+        world.set([1, 2], Mood::Serving);
+        assert_eq!(world.ask(write(5)), Ok(Response::Done));
+        assert_eq!(world.writes(), [2, 2]);
+    }
+}
+
+#[test]
 fn a_relays_refusal_leaves_a_failure_definite() {
     let mut world = in_zone(2, 0);
     world.set([2], Mood::Rejecting(Rejection::Unavailable));
