@@ -9,7 +9,7 @@ use tally_ledger::{
 };
 use tally_types::{History, Scan, ScanKind, Scanned, Timestamp};
 
-use crate::{Client, Cluster, Via};
+use crate::{Client, Cluster, Via, history::place_of};
 
 /// Part of the action log.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,10 +47,10 @@ impl<C: Cluster> Client<C> {
                 (account, self.cluster.tenant(), start)
                 && cursor.is_of_related_log(&history)
             {
-                cursor.check_cluster_actions(&history, &self.cluster_actions().await?)?;
+                cursor.check_cluster_actions(&history, &cluster_actions(self).await?)?;
             }
-            let after = self.place_of(start, Listing::Actions, &history)?.unwrap_or_default();
-            let page = self.actions_after(&history, account, after, limit).await;
+            let after = place_of(self, start, Listing::Actions, &history)?.unwrap_or_default();
+            let page = actions_after(self, &history, account, after, limit).await;
             let page = page.map_err(|it| it.blaming(start.map_or("since", |it| it.field())))?;
             // A restore may have filled a blank cluster meanwhile.
             if !history.is_blank
@@ -59,74 +59,6 @@ impl<C: Cluster> Client<C> {
                 return Ok(page);
             }
         }
-    }
-
-    async fn actions_after(
-        &self,
-        history: &History,
-        account: Option<AccountId>,
-        after: Timestamp,
-        limit: u32,
-    ) -> Result<ActionPage, Error> {
-        // Only a scan at `through` keeps later actions above it, so even a page that must be empty makes one.
-        let now = self.any_clock().await?.latest.max(after);
-        let cursor = Cursor::new(Listing::Actions, history, now);
-        let mut page = ActionPage { actions: Vec::new(), through: now, cursor, has_more: false };
-        // Rows come in order of key. Once the page is full, scans ask only for what would displace
-        // its last action.
-        for span in actions::spans(account) {
-            let (mut rest, mut avoids_archive) = (Some(span), false);
-            while let Some(span) = rest.clone() {
-                // An action is a row with one version, which stays on the nodes. A scan of rows needs
-                // no archive, but cannot skip the old ones.
-                let (at, kind) = match avoids_archive {
-                    false => (page.through, ScanKind::Versions(after)),
-                    true => (now, ScanKind::Rows(MAX_ENTRIES)),
-                };
-                let (scanned, more) = match self.scan(span, at, kind, Via::Route).await {
-                    Err(Error::Archive(_)) | Ok((Scanned::Periods(_), _)) if !avoids_archive => {
-                        avoids_archive = true;
-                        continue;
-                    }
-                    Err(Error::Invalid(_)) if after == now => {
-                        return Err(Invalid::new("since", "is in the future").into());
-                    }
-                    scanned => scanned.map_err(Error::at_picked_timestamp)?,
-                };
-                let heads: Vec<_> = match scanned {
-                    Scanned::Versions(all) => all.into_iter().map(|(_, it)| it.head).collect(),
-                    Scanned::Rows(all) => all.into_iter().map(|(_, head)| head).collect(),
-                    _ => return Err(Error::Unintelligible),
-                };
-                for head in
-                    heads.iter().filter(|it| after < it.written && it.written <= page.through)
-                {
-                    let row = head.row.as_ref().ok_or(Error::Unintelligible)?;
-                    page.actions.push(LoggedAction::from_row(head.written, &row.value)?);
-                }
-                page.keep_oldest(limit as usize);
-                rest = more;
-            }
-        }
-        Ok(page)
-    }
-
-    /// Every action about the cluster or its tokens, in no order.
-    async fn cluster_actions(&self) -> Result<Vec<LoggedAction>, Error> {
-        let (now, kind) = (self.any_clock().await?.latest, ScanKind::Rows(MAX_ENTRIES));
-        let (mut scan, mut logged) = (Scan::new(actions::cluster_span()), Vec::new());
-        while let Some(page) = self
-            .next_page(&mut scan, now, kind, Via::Route)
-            .await
-            .map_err(Error::at_picked_timestamp)?
-        {
-            let Scanned::Rows(rows) = page else { return Err(Error::Unintelligible) };
-            for (_, head) in rows {
-                let row = head.row.as_ref().ok_or(Error::Unintelligible)?;
-                logged.push(LoggedAction::from_row(head.written, &row.value)?);
-            }
-        }
-        Ok(logged)
     }
 
     /// The newest action about the cluster or its tokens, if it is less than `age` old.
@@ -144,6 +76,72 @@ impl<C: Cluster> Client<C> {
         let latest = recent.iter().max_by_key(|version| version.head.written);
         latest.map(LoggedAction::from_version).transpose()
     }
+}
+
+async fn actions_after<C: Cluster>(
+    client: &Client<C>,
+    history: &History,
+    account: Option<AccountId>,
+    after: Timestamp,
+    limit: u32,
+) -> Result<ActionPage, Error> {
+    // Only a scan at `through` keeps later actions above it, so even a page that must be empty makes one.
+    let now = client.any_clock().await?.latest.max(after);
+    let cursor = Cursor::new(Listing::Actions, history, now);
+    let mut page = ActionPage { actions: Vec::new(), through: now, cursor, has_more: false };
+    // Rows come in order of key. Once the page is full, scans ask only for what would displace
+    // its last action.
+    for span in actions::spans(account) {
+        let (mut rest, mut avoids_archive) = (Some(span), false);
+        while let Some(span) = rest.clone() {
+            // An action is a row with one version, which stays on the nodes. A scan of rows needs
+            // no archive, but cannot skip the old ones.
+            let (at, kind) = match avoids_archive {
+                false => (page.through, ScanKind::Versions(after)),
+                true => (now, ScanKind::Rows(MAX_ENTRIES)),
+            };
+            let (scanned, more) = match client.scan(span, at, kind, Via::Route).await {
+                Err(Error::Archive(_)) | Ok((Scanned::Periods(_), _)) if !avoids_archive => {
+                    avoids_archive = true;
+                    continue;
+                }
+                Err(Error::Invalid(_)) if after == now => {
+                    return Err(Invalid::new("since", "is in the future").into());
+                }
+                scanned => scanned.map_err(Error::at_picked_timestamp)?,
+            };
+            let heads: Vec<_> = match scanned {
+                Scanned::Versions(all) => all.into_iter().map(|(_, it)| it.head).collect(),
+                Scanned::Rows(all) => all.into_iter().map(|(_, head)| head).collect(),
+                _ => return Err(Error::Unintelligible),
+            };
+            for head in heads.iter().filter(|it| after < it.written && it.written <= page.through) {
+                let row = head.row.as_ref().ok_or(Error::Unintelligible)?;
+                page.actions.push(LoggedAction::from_row(head.written, &row.value)?);
+            }
+            page.keep_oldest(limit as usize);
+            rest = more;
+        }
+    }
+    Ok(page)
+}
+
+/// Every action about the cluster or its tokens, in no order.
+async fn cluster_actions<C: Cluster>(client: &Client<C>) -> Result<Vec<LoggedAction>, Error> {
+    let (now, kind) = (client.any_clock().await?.latest, ScanKind::Rows(MAX_ENTRIES));
+    let (mut scan, mut logged) = (Scan::new(actions::cluster_span()), Vec::new());
+    while let Some(page) = client
+        .next_page(&mut scan, now, kind, Via::Route)
+        .await
+        .map_err(Error::at_picked_timestamp)?
+    {
+        let Scanned::Rows(rows) = page else { return Err(Error::Unintelligible) };
+        for (_, head) in rows {
+            let row = head.row.as_ref().ok_or(Error::Unintelligible)?;
+            logged.push(LoggedAction::from_row(head.written, &row.value)?);
+        }
+    }
+    Ok(logged)
 }
 
 impl ActionPage {

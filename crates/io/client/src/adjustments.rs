@@ -8,7 +8,12 @@ use tally_ledger::{
     TransferId, imported::ImportedLife,
 };
 
-use crate::{Client, Cluster, doubt::is_conflict, moments::CheckedWhen};
+use crate::{
+    Client, Cluster,
+    doubt::{begin_call, is_conflict},
+    holds::{standing, terms_now},
+    moments::CheckedWhen,
+};
 
 /// The first and only outcome of an adjustment.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,7 +35,7 @@ impl<C: Cluster> Client<C> {
         legs: Option<&[Leg]>,
         lasts: Option<Duration>,
     ) -> Result<Adjusted, Error> {
-        self.adjust_by(hold, |terms| terms.adjust(id.clone(), legs, lasts)).await
+        adjust_by(self, hold, |terms| terms.adjust(id.clone(), legs, lasts)).await
     }
 
     /// The same for [the adjustment](Adjustment::imported) that only an admin's import makes.
@@ -41,46 +46,46 @@ impl<C: Cluster> Client<C> {
         (legs, lasts): (Option<&[Leg]>, Option<Duration>),
         life: ImportedLife,
     ) -> Result<Adjusted, Error> {
-        self.adjust_by(hold, |terms| terms.adjust(id.clone(), legs, lasts)?.imported(life)).await
+        adjust_by(self, hold, |terms| terms.adjust(id.clone(), legs, lasts)?.imported(life)).await
     }
+}
 
-    async fn adjust_by(
-        &self,
-        (account, hold): (AccountId, &TransferId),
-        adjustment: impl FnOnce(HoldTerms) -> Result<Adjustment, Invalid>,
-    ) -> Result<Adjusted, Error> {
-        let placed = match self.held(account, hold).await? {
-            Ok(placed) => placed,
-            Err(receipt) => return Ok(Adjusted { receipt, terms: None }),
-        };
-        let asked = adjustment(placed.terms())?;
-        let captures =
-            self.named_captures(placed.receipt.payer, hold, CheckedWhen::NOW, MAX_CAPTURES);
-        let (terms, captures) = try_join(self.terms_now(&placed), captures).await?;
-        let call = self.begin_call();
-        call.conclude(call.send_adjustment(&asked, asked.after(terms, &captures)).await)
-    }
+async fn adjust_by<C: Cluster>(
+    client: &Client<C>,
+    (account, hold): (AccountId, &TransferId),
+    adjustment: impl FnOnce(HoldTerms) -> Result<Adjustment, Invalid>,
+) -> Result<Adjusted, Error> {
+    let placed = match client.held(account, hold).await? {
+        Ok(placed) => placed,
+        Err(receipt) => return Ok(Adjusted { receipt, terms: None }),
+    };
+    let asked = adjustment(placed.terms())?;
+    let captures =
+        client.named_captures(placed.receipt.payer, hold, CheckedWhen::NOW, MAX_CAPTURES);
+    let (terms, captures) = try_join(terms_now(client, &placed), captures).await?;
+    let call = begin_call(client);
+    call.conclude(send_adjustment(&call, &asked, asked.after(terms, &captures)).await)
+}
 
-    async fn send_adjustment(
-        &self,
-        asked: &Adjustment,
-        mut adjustment: Adjustment,
-    ) -> Result<Adjusted, Error> {
-        let hold = asked.before().hold().transfer().id();
-        let mut response = self.call(adjustment.request()).await?;
-        // Each conflict means that a capture or another adjustment has committed.
-        for _ in 0..=MAX_CAPTURES {
-            if !is_conflict(&response) {
-                let (first, mut receipt) = adjustment.receipt(response)?;
-                self.explain(hold, &mut receipt).await.map_err(Error::after_decline)?;
-                let terms = (receipt.status == Status::Committed)
-                    .then(|| first.answer_at(receipt.timestamp));
-                return Ok(Adjusted { receipt, terms });
-            }
-            let (terms, captures) = self.standing(adjustment.before()).await?;
-            adjustment = asked.after(terms, &captures);
-            response = self.call(adjustment.request()).await?;
+async fn send_adjustment<C: Cluster>(
+    client: &Client<C>,
+    asked: &Adjustment,
+    mut adjustment: Adjustment,
+) -> Result<Adjusted, Error> {
+    let hold = asked.before().hold().transfer().id();
+    let mut response = client.call(adjustment.request()).await?;
+    // Each conflict means that a capture or another adjustment has committed.
+    for _ in 0..=MAX_CAPTURES {
+        if !is_conflict(&response) {
+            let (first, mut receipt) = adjustment.receipt(response)?;
+            client.explain(hold, &mut receipt).await.map_err(Error::after_decline)?;
+            let terms =
+                (receipt.status == Status::Committed).then(|| first.answer_at(receipt.timestamp));
+            return Ok(Adjusted { receipt, terms });
         }
-        Err(Error::OutcomeUnknown)
+        let (terms, captures) = standing(client, adjustment.before()).await?;
+        adjustment = asked.after(terms, &captures);
+        response = client.call(adjustment.request()).await?;
     }
+    Err(Error::OutcomeUnknown)
 }

@@ -87,7 +87,7 @@ impl<C: Cluster> Client<C> {
         let position = Position::of(keys::account(account));
         match self.describe(position.clone(), Via::RouteBriefly).await {
             Ok(range) => Ok(range),
-            Err(_) => match last_report(&self.reports_if_quick(&position, 1).await, &position) {
+            Err(_) => match last_report(&reports_if_quick(self, &position, 1).await, &position) {
                 Some(range) => Ok(range),
                 None => self.describe(position, Via::Route).await,
             },
@@ -102,7 +102,7 @@ impl<C: Cluster> Client<C> {
     /// The same for up to `limit` ranges, from the one that holds `from` on. The next page is from the end
     /// of the last, and starts with an earlier range if the two have merged since.
     pub async fn ranges_from(&self, from: Position, limit: usize) -> Result<Vec<RangeInfo>, Error> {
-        let reports = self.reports_if_quick(&from, limit).await;
+        let reports = reports_if_quick(self, &from, limit).await;
         let asked = stream::iter(0..reports.len()).map(|i| {
             let start = reports[i].route.descriptor.span.start.clone();
             async move { (start.clone(), self.describe(start, Via::RouteBriefly).await) }
@@ -128,7 +128,7 @@ impl<C: Cluster> Client<C> {
 
     /// Every range as the directory last heard of it, and so with no leader. It costs one call for each few thousand.
     pub async fn reported_ranges(&self) -> Result<Vec<RangeInfo>, Error> {
-        let reports = self.reports(Position::first(), usize::MAX, Via::Route).await?;
+        let reports = reports(self, Position::first(), usize::MAX, Via::Route).await?;
         Ok(reports.into_iter().map(|report| RangeInfo::new(report, false)).collect())
     }
 
@@ -234,42 +234,46 @@ impl<C: Cluster> Client<C> {
         let status = ranges.into_iter().find(|r| r.route.descriptor.span.contains(&position));
         Ok(RangeInfo::new(status.ok_or(Error::Unintelligible)?, true))
     }
+}
 
-    /// The directory's last reports of up to `count` ranges, from the one that holds `from` on.
-    async fn reports(
-        &self,
-        mut from: Position,
-        count: usize,
-        via: Via,
-    ) -> Result<Vec<RangeStatus>, Error> {
-        let mut reports = Vec::<RangeStatus>::new();
-        while from < Position::last() && reports.len() < count {
-            let limit = (count - reports.len()).min(REPORTS_PER_CALL);
-            let request = DirectoryRequest::Ranges { from: from.clone(), limit: limit as u32 };
-            let Response::Ranges(page) =
-                self.cluster.call(Request::Directory(request.into()), via).await?
-            else {
-                return Err(Error::Unintelligible);
-            };
-            let is_last = page.len() < limit;
-            for report in page {
-                // Ranges may have merged since the page before.
-                let span = &report.route.descriptor.span;
-                while reports.pop_if(|it| it.route.descriptor.span.start >= span.start).is_some() {}
-                from = span.end.clone();
-                reports.push(report);
-            }
-            if is_last {
-                break;
-            }
+/// The directory's last reports of up to `count` ranges, from the one that holds `from` on.
+async fn reports<C: Cluster>(
+    client: &Client<C>,
+    mut from: Position,
+    count: usize,
+    via: Via,
+) -> Result<Vec<RangeStatus>, Error> {
+    let mut reports = Vec::<RangeStatus>::new();
+    while from < Position::last() && reports.len() < count {
+        let limit = (count - reports.len()).min(REPORTS_PER_CALL);
+        let request = DirectoryRequest::Ranges { from: from.clone(), limit: limit as u32 };
+        let Response::Ranges(page) =
+            client.cluster.call(Request::Directory(request.into()), via).await?
+        else {
+            return Err(Error::Unintelligible);
+        };
+        let is_last = page.len() < limit;
+        for report in page {
+            // Ranges may have merged since the page before.
+            let span = &report.route.descriptor.span;
+            while reports.pop_if(|it| it.route.descriptor.span.start >= span.start).is_some() {}
+            from = span.end.clone();
+            reports.push(report);
         }
-        Ok(reports)
+        if is_last {
+            break;
+        }
     }
+    Ok(reports)
+}
 
-    /// The same, but none if the directory does not answer soon.
-    async fn reports_if_quick(&self, from: &Position, count: usize) -> Vec<RangeStatus> {
-        self.reports(from.clone(), count, Via::RouteBriefly).await.unwrap_or_default()
-    }
+/// The same, but none if the directory does not answer soon.
+async fn reports_if_quick<C: Cluster>(
+    client: &Client<C>,
+    from: &Position,
+    count: usize,
+) -> Vec<RangeStatus> {
+    reports(client, from.clone(), count, Via::RouteBriefly).await.unwrap_or_default()
 }
 
 fn last_report(reports: &[RangeStatus], position: &Position) -> Option<RangeInfo> {

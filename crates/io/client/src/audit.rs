@@ -30,7 +30,9 @@ use tally_types::{
 };
 
 use self::join::Join;
-use crate::{Client, Cluster, Via, moments::Moment, scan_limit::ScanLimit};
+use crate::{
+    Client, Cluster, Via, moments::Moment, scan_limit::ScanLimit, scans::pieces_by_leaseholder,
+};
 
 /// How many ranges an audit has at work at once for each leaseholder. A node of eight cores has as many
 /// threads for them.
@@ -164,7 +166,7 @@ impl Term {
 
 impl<C: Cluster> Auditor<'_, C> {
     async fn run(&self) -> Result<TrialBalance, Error> {
-        let ranges = self.client.pieces_by_leaseholder(keys::span()).await;
+        let ranges = pieces_by_leaseholder(self.client, keys::span()).await;
         if let Some(prefix) = &self.query.prefix
             && let Some(balance) = self.look_up(prefix, ranges.len()).await?
         {
@@ -229,7 +231,7 @@ impl<C: Cluster> Auditor<'_, C> {
     async fn sum(&self, ranges: Vec<(Span, Option<NodeId>)>) -> Result<Audit, Error> {
         let mut tallies = Vec::new();
         if self.query.effective_through.is_some() {
-            tallies = self.client.pieces_by_leaseholder(Span::of_prefix(keys::TALLY_PREFIX)).await;
+            tallies = pieces_by_leaseholder(self.client, Span::of_prefix(keys::TALLY_PREFIX)).await;
         }
         let parts = self.terms().into_iter().flat_map(|(term, at)| {
             let pieces = if term.prefix() == keys::PREFIX { &ranges } else { &tallies };
@@ -274,7 +276,7 @@ impl<C: Cluster> Auditor<'_, C> {
         let everyone = AccountId(0)..=AccountId(u64::MAX);
         let ids = self.client.cluster.tenant().map_or(everyone, |tenant| tenant.accounts());
         let others = [keys::TERMS_PREFIX, keys::TALLY_PREFIX]
-            .map(|it| self.client.pieces_by_leaseholder(Span::of_prefix(it)));
+            .map(|it| pieces_by_leaseholder(self.client, Span::of_prefix(it)));
         let pieces = join_all(others).await.into_iter().flatten().chain(ranges);
         let mut starts =
             BTreeMap::from_iter(pieces.map(|(it, node)| (keys::account_at(&it.start), node)));

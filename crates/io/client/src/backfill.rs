@@ -20,7 +20,7 @@ use tokio::{
 };
 
 pub use self::progress::Migration;
-use crate::{Client, Cluster, Via, confinement::census};
+use crate::{Client, Cluster, Via, confinement::census, restore::peek_contents};
 
 /// How often a node reads the progress, while that is not done.
 const POLL: Duration = Duration::from_millis(100);
@@ -151,7 +151,7 @@ impl Backfill {
         }
         let now = Instant::now();
         if self.read_progress().await?.is_some()
-            || self.0.client.peek_contents().await?.iter().any(|it| *it != Contents::Blank)
+            || peek_contents(&self.0.client).await?.iter().any(|it| *it != Contents::Blank)
         {
             return Ok(false);
         }

@@ -36,20 +36,20 @@ impl<C: Cluster> Client<C> {
     pub fn known_calendar(&self) -> Option<&Arc<Calendar>> {
         self.cluster.final_calendar()?.get()
     }
-
-    /// That calendar, if any of these transfers has a date.
-    pub(crate) async fn calendar_for(
-        &self,
-        transfers: &[Transfer],
-    ) -> Result<Option<Arc<Calendar>>, Error> {
-        if transfers.iter().all(|transfer| transfer.date().is_none()) {
-            return Ok(None);
-        }
-        self.settled_calendar().await.map(Some)
-    }
 }
 
-/// The transfer as it must be sent, given what [`Client::calendar_for`] has said.
+/// That calendar, if any of these transfers has a date.
+pub(crate) async fn calendar_for<C: Cluster>(
+    client: &Client<C>,
+    transfers: &[Transfer],
+) -> Result<Option<Arc<Calendar>>, Error> {
+    if transfers.iter().all(|transfer| transfer.date().is_none()) {
+        return Ok(None);
+    }
+    client.settled_calendar().await.map(Some)
+}
+
+/// The transfer as it must be sent, given what [`calendar_for`] has said.
 pub(crate) fn placed<'a>(
     transfer: &'a Transfer,
     calendar: Option<&Arc<Calendar>>,

@@ -129,22 +129,22 @@ impl<C: Cluster> Client<C> {
         self.cluster.tenant().is_none_or(|tenant| tenant.has(account))
     }
 
-    /// Runs the `lookup` of a record under `payer`. A tenant finds none where it is not to be shown one.
-    pub(crate) async fn if_shown<T>(
-        &self,
-        payer: AccountId,
-        lookup: impl Future<Output = Result<Option<T>, Error>>,
-    ) -> Result<Option<T>, Error> {
-        if self.cluster.tenant().is_some_and(|tenant| payer > *tenant.accounts().end()) {
-            return Ok(None);
-        }
-        match lookup.await {
-            Err(Error::Denied(Denial::Forbidden)) if !self.reaches(payer) => Ok(None),
-            found => found,
-        }
-    }
-
     pub(crate) async fn call(&self, request: impl Into<Request>) -> Result<Response, Error> {
         Ok(self.cluster.call(request.into(), Via::Route).await?)
+    }
+}
+
+/// Runs the `lookup` of a record under `payer`. A tenant finds none where it is not to be shown one.
+pub(crate) async fn if_shown<T, C: Cluster>(
+    client: &Client<C>,
+    payer: AccountId,
+    lookup: impl Future<Output = Result<Option<T>, Error>>,
+) -> Result<Option<T>, Error> {
+    if client.cluster.tenant().is_some_and(|tenant| payer > *tenant.accounts().end()) {
+        return Ok(None);
+    }
+    match lookup.await {
+        Err(Error::Denied(Denial::Forbidden)) if !client.reaches(payer) => Ok(None),
+        found => found,
     }
 }

@@ -16,7 +16,12 @@ use tally_types::{
     Head, Key, Response, Row, ScanKind, Scanned, Span, Timestamp, Value, Version, When,
 };
 
-use crate::{Client, Cluster, Via, moments::Moment, payments::first_row};
+use crate::{
+    Client, Cluster, Via,
+    moments::Moment,
+    payments::{first_row, read_accounts},
+    reservations::total_at,
+};
 
 /// The most accounts in one read by business date.
 pub const MAX_DATED_ACCOUNTS: usize = 1000;
@@ -89,7 +94,7 @@ impl<C: Cluster> Client<C> {
             return Err(Invalid::new("accounts", problem).into());
         }
         let read = |when| async move {
-            let (at, accounts) = self.read_accounts(ids, when).await?;
+            let (at, accounts) = read_accounts(self, ids, when).await?;
             let found = accounts.iter().flatten().copied().collect();
             let mut redated = self.redated(found, day, at).await?.into_iter();
             let value = accounts.iter().map(|found| found.and_then(|_| redated.next())).collect();
@@ -108,231 +113,241 @@ impl<C: Cluster> Client<C> {
         let through = (day, self.calendar().await?.end_of(day));
         let redated = stream::iter(accounts).map(|account| async move {
             let book = DatedBook { account: account.id, after: None, through, carried: 0 };
-            let balance = self.dated_balance(&book, at).await?;
+            let balance = dated_balance(self, &book, at).await?;
             let held = i128::from(account.balance) - i128::from(account.available);
             Ok(Account { balance, available: narrow(i128::from(balance) - held)?, ..account })
         });
         redated.buffered(PARALLEL).try_collect().await.map_err(Error::at_picked_timestamp)
     }
+}
 
-    /// The book of the days after one and through another. It starts from the balance that the earlier days had at `at`.
-    pub(crate) async fn dated_book(
-        &self,
-        account: AccountId,
-        (after, through): (Option<Day>, Day),
-        at: Moment,
-    ) -> Result<DatedBook, Error> {
-        let calendar = self.calendar().await?;
-        let with_end = |day| (day, calendar.end_of(day));
-        let mut book = DatedBook { account, after: None, through: with_end(through), carried: 0 };
-        if let Some(after) = after.map(with_end) {
-            book.carried = self.dated_balance(&DatedBook { through: after, ..book }, at).await?;
-            book.after = Some(after);
+/// The book of the days after one and through another. It starts from the balance that the earlier days had at `at`.
+pub(crate) async fn dated_book<C: Cluster>(
+    client: &Client<C>,
+    account: AccountId,
+    (after, through): (Option<Day>, Day),
+    at: Moment,
+) -> Result<DatedBook, Error> {
+    let calendar = client.calendar().await?;
+    let with_end = |day| (day, calendar.end_of(day));
+    let mut book = DatedBook { account, after: None, through: with_end(through), carried: 0 };
+    if let Some(after) = after.map(with_end) {
+        book.carried = dated_balance(client, &DatedBook { through: after, ..book }, at).await?;
+        book.after = Some(after);
+    }
+    Ok(book)
+}
+
+/// A book's balance as of `at`.
+pub(crate) async fn dated_balance<C: Cluster>(
+    client: &Client<C>,
+    book: &DatedBook,
+    at: Moment,
+) -> Result<i64, Error> {
+    match at.timestamp() {
+        Timestamp::ZERO => Ok(book.carried),
+        _ => Ok(dated(client, book, at, 0).await?.balance),
+    }
+}
+
+/// Reads a book as of `at`, with the `most` newest of its corrected entries.
+async fn dated<C: Cluster>(
+    client: &Client<C>,
+    book: &DatedBook,
+    at: Moment,
+    most: usize,
+) -> Result<Dated, Error> {
+    let (id, ended, eve) = (book.account, at.or_earlier(book.through.1), at.or_earlier(book.eve()));
+    let before =
+        async { if book.after.is_some() { total_at(client, id, eve).await } else { Ok(0) } };
+    let reads = try_join4(
+        total_at(client, id, ended),
+        before,
+        tallies(client, id, at),
+        corrections(client, book, at.timestamp(), most),
+    );
+    let (then, before, tallies, (correction, corrected)) = reads.await?;
+    let (dated_then, dated_before) =
+        try_join(back_to(client, id, &tallies, ended), back_to(client, id, &tallies, eve)).await?;
+    let undated =
+        (i128::from(then) - total(&dated_then)) - (i128::from(before) - total(&dated_before));
+    let own = total(tallies.iter().filter(|(day, ..)| book.has(*day)));
+    let balance = narrow(i128::from(book.carried) + undated + own + correction)?;
+    Ok(Dated { balance, tallies, corrected })
+}
+
+async fn tallies<C: Cluster>(
+    client: &Client<C>,
+    id: AccountId,
+    at: Moment,
+) -> Result<Vec<Tally>, Error> {
+    let mut tallies = Vec::new();
+    let keep =
+        |key: Key, head| dates::parse_tally(&key).map(|(_, day)| tallies.push((day, key, head)));
+    visit_rows(client, dates::tallies_of(id), at.timestamp(), keep).await?;
+    Ok(tallies)
+}
+
+/// An account's tallies at `at`, given them at a `later` moment.
+async fn back_to<C: Cluster>(
+    client: &Client<C>,
+    id: AccountId,
+    later: &[Tally],
+    at: Moment,
+) -> Result<Vec<Tally>, Error> {
+    match at.timestamp() {
+        Timestamp::ZERO => Ok(Vec::new()),
+        at if later.iter().all(|(.., head)| head.written <= at) => Ok(later.to_vec()),
+        _ => tallies(client, id, at).await,
+    }
+}
+
+/// What an account's corrections add to a book's balance, and the `most` newest that add anything.
+async fn corrections<C: Cluster>(
+    client: &Client<C>,
+    book: &DatedBook,
+    at: Timestamp,
+    most: usize,
+) -> Result<(i128, Writes), Error> {
+    let (id, after, (last, _)) = (book.account, book.after.map(|(day, _)| day), book.through);
+    let Response::Row { at: complete, head: mark } = client.call(Correction::barrier(id)).await?
+    else {
+        return Err(Error::Unintelligible);
+    };
+    let (mut sum, mut newest) = (0, Writes::new());
+    let count = |_, head: Head| {
+        let correction = Correction::from_value(&head.row.ok_or(Error::Unintelligible)?.value)?;
+        let change =
+            correction.change(last, at) - after.map_or(0, |day| correction.change(day, at));
+        if change != 0 {
+            sum += change;
+            newest
+                .entry(correction.timestamp)
+                .or_default()
+                .push((correction.amount, Some(correction.cause)));
+            keep_newest(&mut newest, most);
         }
-        Ok(book)
+        Ok(())
+    };
+    if mark.row.is_some() {
+        visit_rows(client, Correction::span(id, after.unwrap_or(last)), complete, count).await?;
     }
+    Ok((sum, newest))
+}
 
-    /// A book's balance as of `at`.
-    pub(crate) async fn dated_balance(&self, book: &DatedBook, at: Moment) -> Result<i64, Error> {
-        match at.timestamp() {
-            Timestamp::ZERO => Ok(book.carried),
-            _ => Ok(self.dated(book, at, 0).await?.balance),
-        }
-    }
-
-    /// Reads a book as of `at`, with the `most` newest of its corrected entries.
-    async fn dated(&self, book: &DatedBook, at: Moment, most: usize) -> Result<Dated, Error> {
-        let (id, ended, eve) =
-            (book.account, at.or_earlier(book.through.1), at.or_earlier(book.eve()));
-        let before =
-            async { if book.after.is_some() { self.total_at(id, eve).await } else { Ok(0) } };
-        let reads = try_join4(
-            self.total_at(id, ended),
-            before,
-            self.tallies(id, at),
-            self.corrections(book, at.timestamp(), most),
-        );
-        let (then, before, tallies, (correction, corrected)) = reads.await?;
-        let (dated_then, dated_before) =
-            try_join(self.back_to(id, &tallies, ended), self.back_to(id, &tallies, eve)).await?;
-        let undated =
-            (i128::from(then) - total(&dated_then)) - (i128::from(before) - total(&dated_before));
-        let own = total(tallies.iter().filter(|(day, ..)| book.has(*day)));
-        let balance = narrow(i128::from(book.carried) + undated + own + correction)?;
-        Ok(Dated { balance, tallies, corrected })
-    }
-
-    async fn tallies(&self, id: AccountId, at: Moment) -> Result<Vec<Tally>, Error> {
-        let mut tallies = Vec::new();
-        let keep = |key: Key, head| {
-            dates::parse_tally(&key).map(|(_, day)| tallies.push((day, key, head)))
-        };
-        self.visit_rows(dates::tallies_of(id), at.timestamp(), keep).await?;
-        Ok(tallies)
-    }
-
-    /// An account's tallies at `at`, given them at a `later` moment.
-    async fn back_to(
-        &self,
-        id: AccountId,
-        later: &[Tally],
-        at: Moment,
-    ) -> Result<Vec<Tally>, Error> {
-        match at.timestamp() {
-            Timestamp::ZERO => Ok(Vec::new()),
-            at if later.iter().all(|(.., head)| head.written <= at) => Ok(later.to_vec()),
-            _ => self.tallies(id, at).await,
-        }
-    }
-
-    /// What an account's corrections add to a book's balance, and the `most` newest that add anything.
-    async fn corrections(
-        &self,
-        book: &DatedBook,
-        at: Timestamp,
-        most: usize,
-    ) -> Result<(i128, Writes), Error> {
-        let (id, after, (last, _)) = (book.account, book.after.map(|(day, _)| day), book.through);
-        let Response::Row { at: complete, head: mark } = self.call(Correction::barrier(id)).await?
+async fn visit_rows<C: Cluster>(
+    client: &Client<C>,
+    span: Span,
+    at: Timestamp,
+    mut visit: impl FnMut(Key, Head) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let mut rest = Some(span);
+    while let Some(span) = rest {
+        let (Scanned::Rows(rows), more) =
+            client.scan(span, at, ScanKind::Rows(MAX_PAGE), Via::Route).await?
         else {
             return Err(Error::Unintelligible);
         };
-        let (mut sum, mut newest) = (0, Writes::new());
-        let count = |_, head: Head| {
-            let correction = Correction::from_value(&head.row.ok_or(Error::Unintelligible)?.value)?;
-            let change =
-                correction.change(last, at) - after.map_or(0, |day| correction.change(day, at));
-            if change != 0 {
-                sum += change;
-                newest
-                    .entry(correction.timestamp)
-                    .or_default()
-                    .push((correction.amount, Some(correction.cause)));
-                keep_newest(&mut newest, most);
-            }
-            Ok(())
-        };
-        if mark.row.is_some() {
-            self.visit_rows(Correction::span(id, after.unwrap_or(last)), complete, count).await?;
-        }
-        Ok((sum, newest))
+        rows.into_iter().try_for_each(|(key, head)| visit(key, head))?;
+        rest = more;
     }
+    Ok(())
+}
 
-    async fn visit_rows(
-        &self,
-        span: Span,
-        at: Timestamp,
-        mut visit: impl FnMut(Key, Head) -> Result<(), Error>,
-    ) -> Result<(), Error> {
-        let mut rest = Some(span);
-        while let Some(span) = rest {
-            let (Scanned::Rows(rows), more) =
-                self.scan(span, at, ScanKind::Rows(MAX_PAGE), Via::Route).await?
-            else {
-                return Err(Error::Unintelligible);
-            };
-            rows.into_iter().try_for_each(|(key, head)| visit(key, head))?;
-            rest = more;
+/// As [`Client::history_of`], for an account that had only the entries of a `book`.
+///
+/// While its days last, those are all the account's own, but for those of the other days' tallies. Before and
+/// afterwards, they are the entries of its own days' tallies.
+pub(crate) async fn dated_versions<C: Cluster>(
+    client: &Client<C>,
+    book: &DatedBook,
+    (after, at): (Timestamp, Moment),
+    limit: u32,
+) -> Result<(Vec<Version>, Option<Timestamp>), Error> {
+    let Dated { balance, tallies, mut corrected } = dated(client, book, at, limit as usize).await?;
+    let (id, eve, end) = (book.account, book.eve().max(after), book.through.1.max(after));
+    let tallies_at = async |at, are_own| {
+        let all = back_to(client, id, &tallies, at).await?.into_iter();
+        Ok::<_, Error>(Vec::from_iter(all.filter(|(day, ..)| book.has(*day) == are_own)))
+    };
+    let mut writes = corrected.split_off(&end.next());
+    let mut foreign = corrected.split_off(&eve.next());
+    add_newest(client, &tallies_at(at, true).await?, (end, at), limit, &mut writes).await?;
+
+    let (ended, mut next) = (at.or_earlier(end), None);
+    let room = |writes: &Writes| limit - writes.len() as u32;
+    if room(&writes) > 0 && ended.timestamp() > eve {
+        let (mut own, older) =
+            client.history_of(keys::account(id), (eve, ended), room(&writes)).await?;
+        own.retain(|version| version.head.written > eve);
+        if let Some(oldest) = own.last() {
+            let stretch = (oldest.head.written.previous(), ended);
+            let others = tallies_at(ended, false).await?;
+            add_newest(client, &others, stretch, limit, &mut foreign).await?;
         }
-        Ok(())
+        writes.extend(own.into_iter().map(|version| without(version, &mut foreign)));
+        next = older.filter(|older| *older > eve);
     }
-
-    /// As [`Self::history_of`], for an account that had only the entries of a `book`.
-    ///
-    /// While its days last, those are all the account's own, but for those of the other days' tallies. Before and
-    /// afterwards, they are the entries of its own days' tallies.
-    pub(crate) async fn dated_versions(
-        &self,
-        book: &DatedBook,
-        (after, at): (Timestamp, Moment),
-        limit: u32,
-    ) -> Result<(Vec<Version>, Option<Timestamp>), Error> {
-        let Dated { balance, tallies, mut corrected } =
-            self.dated(book, at, limit as usize).await?;
-        let (id, eve, end) = (book.account, book.eve().max(after), book.through.1.max(after));
-        let tallies_at = async |at, are_own| {
-            let all = self.back_to(id, &tallies, at).await?.into_iter();
-            Ok::<_, Error>(Vec::from_iter(all.filter(|(day, ..)| book.has(*day) == are_own)))
-        };
-        let mut writes = corrected.split_off(&end.next());
-        let mut foreign = corrected.split_off(&eve.next());
-        self.add_newest(&tallies_at(at, true).await?, (end, at), limit, &mut writes).await?;
-
-        let (ended, mut next) = (at.or_earlier(end), None);
-        let room = |writes: &Writes| limit - writes.len() as u32;
-        if room(&writes) > 0 && ended.timestamp() > eve {
-            let (mut own, older) =
-                self.history_of(keys::account(id), (eve, ended), room(&writes)).await?;
-            own.retain(|version| version.head.written > eve);
-            if let Some(oldest) = own.last() {
-                let stretch = (oldest.head.written.previous(), ended);
-                let others = tallies_at(ended, false).await?;
-                self.add_newest(&others, stretch, limit, &mut foreign).await?;
-            }
-            writes.extend(own.into_iter().map(|version| without(version, &mut foreign)));
-            next = older.filter(|older| *older > eve);
-        }
-        if next.is_none() && room(&writes) > 0 && eve > after {
-            let (eve, mut early) = (at.or_earlier(eve), corrected.split_off(&after.next()));
-            let own = tallies_at(eve, true).await?;
-            self.add_newest(&own, (after, eve), room(&writes), &mut early).await?;
-            writes.append(&mut early);
-        }
-        if room(&writes) == 0 {
-            next = writes.keys().next().map(|oldest| oldest.previous());
-        }
-        Ok((as_versions(writes, balance)?, next))
+    if next.is_none() && room(&writes) > 0 && eve > after {
+        let (eve, mut early) = (at.or_earlier(eve), corrected.split_off(&after.next()));
+        let own = tallies_at(eve, true).await?;
+        add_newest(client, &own, (after, eve), room(&writes), &mut early).await?;
+        writes.append(&mut early);
     }
-
-    /// Adds the writes of these `tallies`, which were read at `at`, above `after` to `newest`, and keeps the `limit` newest timestamps. This is a
-    /// merge of their histories, which reads no tally that has nothing new enough.
-    async fn add_newest(
-        &self,
-        tallies: &[Tally],
-        (after, at): (Timestamp, Moment),
-        limit: u32,
-        newest: &mut Writes,
-    ) -> Result<(), Error> {
-        let mut unread = Vec::from_iter(
-            tallies.iter().map(|(_, key, head)| (head.written, key)).filter(|it| it.0 > after),
-        );
-        unread.sort_unstable();
-        // Each head is a version, so the heads alone show how far back the others can matter.
-        unread.iter().for_each(|(written, _)| _ = newest.entry(*written).or_default());
-        let mut wave = 1;
-        loop {
-            let after = after.max(keep_newest(newest, limit as usize));
-            unread.retain(|(written, _)| *written > after);
-            if unread.is_empty() {
-                return Ok(());
-            }
-            let next = unread.split_off(unread.len().saturating_sub(wave));
-            let reads = (0..next.len())
-                .map(|i| self.last_versions(next[i].1, (after, at.or_earlier(next[i].0)), limit));
-            for version in try_join_all(reads).await?.into_iter().flatten() {
-                newest.entry(version.head.written).or_default().extend(in_order(version));
-            }
-            wave = MAX_WAVE.min(wave * 8);
-        }
+    if room(&writes) == 0 {
+        next = writes.keys().next().map(|oldest| oldest.previous());
     }
+    Ok((as_versions(writes, balance)?, next))
+}
 
-    /// A row's `limit` newest versions in a span of time, or all that it has there.
-    async fn last_versions(
-        &self,
-        key: &Key,
-        (after, newest): (Timestamp, Moment),
-        limit: u32,
-    ) -> Result<Vec<Version>, Error> {
-        let (mut all, mut from) = (Vec::new(), Some(newest.timestamp()));
-        while let Some(at) = from.filter(|at| *at > after && all.len() < limit as usize) {
-            let (page, next) = self
-                .history_of(key.clone(), (after, newest.or_earlier(at)), limit - all.len() as u32)
-                .await?;
-            all.extend(page.into_iter().filter(|version| version.head.written > after));
-            from = next;
+/// Adds the writes of these `tallies`, which were read at `at`, above `after` to `newest`, and keeps the `limit` newest timestamps. This is a
+/// merge of their histories, which reads no tally that has nothing new enough.
+async fn add_newest<C: Cluster>(
+    client: &Client<C>,
+    tallies: &[Tally],
+    (after, at): (Timestamp, Moment),
+    limit: u32,
+    newest: &mut Writes,
+) -> Result<(), Error> {
+    let mut unread = Vec::from_iter(
+        tallies.iter().map(|(_, key, head)| (head.written, key)).filter(|it| it.0 > after),
+    );
+    unread.sort_unstable();
+    // Each head is a version, so the heads alone show how far back the others can matter.
+    unread.iter().for_each(|(written, _)| _ = newest.entry(*written).or_default());
+    let mut wave = 1;
+    loop {
+        let after = after.max(keep_newest(newest, limit as usize));
+        unread.retain(|(written, _)| *written > after);
+        if unread.is_empty() {
+            return Ok(());
         }
-        Ok(all)
+        let next = unread.split_off(unread.len().saturating_sub(wave));
+        let reads = (0..next.len())
+            .map(|i| last_versions(client, next[i].1, (after, at.or_earlier(next[i].0)), limit));
+        for version in try_join_all(reads).await?.into_iter().flatten() {
+            newest.entry(version.head.written).or_default().extend(in_order(version));
+        }
+        wave = MAX_WAVE.min(wave * 8);
     }
+}
+
+/// A row's `limit` newest versions in a span of time, or all that it has there.
+async fn last_versions<C: Cluster>(
+    client: &Client<C>,
+    key: &Key,
+    (after, newest): (Timestamp, Moment),
+    limit: u32,
+) -> Result<Vec<Version>, Error> {
+    let (mut all, mut from) = (Vec::new(), Some(newest.timestamp()));
+    while let Some(at) = from.filter(|at| *at > after && all.len() < limit as usize) {
+        let (page, next) = client
+            .history_of(key.clone(), (after, newest.or_earlier(at)), limit - all.len() as u32)
+            .await?;
+        all.extend(page.into_iter().filter(|version| version.head.written > after));
+        from = next;
+    }
+    Ok(all)
 }
 
 fn total<'a>(tallies: impl IntoIterator<Item = &'a Tally>) -> i128 {

@@ -47,7 +47,7 @@ impl<C: Cluster> Client<C> {
         let read = |at| async move {
             let pieces = stream::iter(self.pieces(keys::span()).await);
             let mut parts =
-                pieces.map(|it| self.digest_of(it, at)).buffer_unordered(PARALLEL_SCANS);
+                pieces.map(|it| digest_of(self, it, at)).buffer_unordered(PARALLEL_SCANS);
             let mut whole = Digest::default();
             while let Some(part) = parts.try_next().await? {
                 whole.0.mix_in(&part.0);
@@ -56,14 +56,18 @@ impl<C: Cluster> Client<C> {
         };
         Ok(self.read_at(keys::span().start, Some(at), read).await?.value)
     }
+}
 
-    async fn digest_of(&self, span: Span, at: Moment) -> Result<Digest, Error> {
-        let (mut digest, mut scan) = (Digest::default(), Scan::new(span));
-        let (at, kind) = (at.timestamp(), ScanKind::Digest(Timestamp::ZERO));
-        while let Some(page) = self.next_page(&mut scan, at, kind, Via::RouteWithRetries).await? {
-            let Scanned::Digest(lanes) = page else { return Err(Error::Unintelligible) };
-            digest.0.mix_in(&LtHash(lanes.try_into().or(Err(Error::Unintelligible))?));
-        }
-        Ok(digest)
+async fn digest_of<C: Cluster>(
+    client: &Client<C>,
+    span: Span,
+    at: Moment,
+) -> Result<Digest, Error> {
+    let (mut digest, mut scan) = (Digest::default(), Scan::new(span));
+    let (at, kind) = (at.timestamp(), ScanKind::Digest(Timestamp::ZERO));
+    while let Some(page) = client.next_page(&mut scan, at, kind, Via::RouteWithRetries).await? {
+        let Scanned::Digest(lanes) = page else { return Err(Error::Unintelligible) };
+        digest.0.mix_in(&LtHash(lanes.try_into().or(Err(Error::Unintelligible))?));
     }
+    Ok(digest)
 }

@@ -32,17 +32,18 @@ impl<'a, C> OneCall<'a, C> {
     }
 }
 
-impl<C: Cluster> Client<C> {
-    /// A client for the requests of one call, whose result must go through [`Client::conclude`].
-    pub(crate) fn begin_call(&self) -> Client<OneCall<'_, C>> {
-        self.resume_call(false)
-    }
+/// A client for the requests of one call, whose result must go through [`Client::conclude`].
+pub(crate) fn begin_call<C: Cluster>(client: &Client<C>) -> Client<OneCall<'_, C>> {
+    resume_call(client, false)
+}
 
-    /// The same, for a call that has made requests already.
-    pub(crate) fn resume_call(&self, is_in_doubt: bool) -> Client<OneCall<'_, C>> {
-        let cluster = OneCall { cluster: &self.cluster, is_in_doubt: is_in_doubt.into() };
-        Client { cluster, is_salvaging: self.is_salvaging }
-    }
+/// The same, for a call that has made requests already.
+pub(crate) fn resume_call<C: Cluster>(
+    client: &Client<C>,
+    is_in_doubt: bool,
+) -> Client<OneCall<'_, C>> {
+    let cluster = OneCall { cluster: &client.cluster, is_in_doubt: is_in_doubt.into() };
+    Client { cluster, is_salvaging: client.is_salvaging }
 }
 
 impl<C> Client<OneCall<'_, C>> {

@@ -44,67 +44,64 @@ impl<C: Cluster> Client<C> {
         let calendar = self.calendar().await?;
         let mut days =
             Days(entries.iter().map(|it| (name(it), calendar.day_of(it.1.timestamp))).collect());
-        self.date_by_tallies(&mut days, accounts.clone(), &times).await?;
-        self.date_by_corrections(&mut days, accounts, &times).await?;
+        date_by_tallies(self, &mut days, accounts.clone(), &times).await?;
+        date_by_corrections(self, &mut days, accounts, &times).await?;
         Ok(entries.iter().map(|it| days.0[&name(it)]).collect())
     }
+}
 
-    async fn date_by_tallies(
-        &self,
-        days: &mut Days,
-        accounts: RangeInclusive<AccountId>,
-        times: &RangeInclusive<Timestamp>,
-    ) -> Result<(), Error> {
-        let kind = ScanKind::Versions(times.start().previous());
-        let (mut scan, at) = (Scan::new(dates::tallies_among(accounts)), *times.end());
-        while let Some(page) = self.next_page(&mut scan, at, kind, Via::RouteWithRetries).await? {
-            let Scanned::Versions(versions) = page else { return Err(Error::Unintelligible) };
-            for (key, version) in &versions {
-                let (account, day) = dates::parse_tally(key)?;
-                for cause in version.writes().filter_map(|(_, cause)| cause) {
-                    days.set(account, version.head.written, cause, day)
-                        .ok_or(Error::Unintelligible)?;
-                }
+async fn date_by_tallies<C: Cluster>(
+    client: &Client<C>,
+    days: &mut Days,
+    accounts: RangeInclusive<AccountId>,
+    times: &RangeInclusive<Timestamp>,
+) -> Result<(), Error> {
+    let kind = ScanKind::Versions(times.start().previous());
+    let (mut scan, at) = (Scan::new(dates::tallies_among(accounts)), *times.end());
+    while let Some(page) = client.next_page(&mut scan, at, kind, Via::RouteWithRetries).await? {
+        let Scanned::Versions(versions) = page else { return Err(Error::Unintelligible) };
+        for (key, version) in &versions {
+            let (account, day) = dates::parse_tally(key)?;
+            for cause in version.writes().filter_map(|(_, cause)| cause) {
+                days.set(account, version.head.written, cause, day).ok_or(Error::Unintelligible)?;
             }
         }
-        Ok(())
     }
+    Ok(())
+}
 
-    async fn date_by_corrections(
-        &self,
-        days: &mut Days,
-        accounts: RangeInclusive<AccountId>,
-        times: &RangeInclusive<Timestamp>,
-    ) -> Result<(), Error> {
-        let barrier = Correction::barrier(*accounts.start());
-        let Response::Row { at: complete, .. } = self.call(barrier).await? else {
+async fn date_by_corrections<C: Cluster>(
+    client: &Client<C>,
+    days: &mut Days,
+    accounts: RangeInclusive<AccountId>,
+    times: &RangeInclusive<Timestamp>,
+) -> Result<(), Error> {
+    let barrier = Correction::barrier(*accounts.start());
+    let Response::Row { at: complete, .. } = client.call(barrier).await? else {
+        return Err(Error::Unintelligible);
+    };
+    let (mut rest, kind) = (Some(Correction::among(accounts)), ScanKind::Rows(CORRECTIONS_PAGE));
+    while let Some(span) = rest {
+        let (Scanned::Rows(rows), more) =
+            client.scan(span, complete, kind, Via::RouteWithRetries).await?
+        else {
             return Err(Error::Unintelligible);
         };
-        let (mut rest, kind) =
-            (Some(Correction::among(accounts)), ScanKind::Rows(CORRECTIONS_PAGE));
-        while let Some(span) = rest {
-            let (Scanned::Rows(rows), more) =
-                self.scan(span, complete, kind, Via::RouteWithRetries).await?
-            else {
-                return Err(Error::Unintelligible);
+        for (key, head) in &rows {
+            let Some((account, row)) = Correction::account_of(key).zip(head.row.as_ref()) else {
+                continue;
             };
-            for (key, head) in &rows {
-                let Some((account, row)) = Correction::account_of(key).zip(head.row.as_ref())
-                else {
-                    continue;
-                };
-                let Correction { timestamp, day, cause, .. } = Correction::from_value(&row.value)?;
-                days.set(account, timestamp, &cause, day).ok_or(Error::Unintelligible)?;
-            }
-            rest = more;
-            if let Some(span) = &mut rest
-                && let Some(next) = rows.last().and_then(|it| Correction::next_within(&it.0, times))
-            {
-                span.start = next.max(span.start.clone());
-            }
+            let Correction { timestamp, day, cause, .. } = Correction::from_value(&row.value)?;
+            days.set(account, timestamp, &cause, day).ok_or(Error::Unintelligible)?;
         }
-        Ok(())
+        rest = more;
+        if let Some(span) = &mut rest
+            && let Some(next) = rows.last().and_then(|it| Correction::next_within(&it.0, times))
+        {
+            span.start = next.max(span.start.clone());
+        }
     }
+    Ok(())
 }
 
 /// From the least to the greatest, unless there are none.

@@ -31,7 +31,7 @@ use tally_types::{Failure, History, Request, Response, Timestamp};
 use tokio::sync::Semaphore;
 
 use self::reader::{Reader, Resources};
-use crate::{Client, Expected, Runtime, Session, Via};
+use crate::{Client, Expected, Runtime, Session, Via, history::place_of};
 
 /// The whole feed.
 pub const ALL_ACCOUNTS: RangeInclusive<AccountId> = AccountId(0)..=AccountId(u64::MAX);
@@ -233,7 +233,7 @@ impl<C: Detach> Feed<C> {
             self.reader = None;
         }
         if self.reader.is_none() {
-            let named = self.client.place_of(self.start, Listing::Changes, &history)?;
+            let named = place_of(&self.client, self.start, Listing::Changes, &history)?;
             let after = named.unwrap_or(history.began.previous());
             self.reader = Some(Box::new(Reader::new(keys::span_of(first, last), after, named)));
         }

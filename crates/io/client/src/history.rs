@@ -88,45 +88,6 @@ impl<C: Cluster> Client<C> {
         Ok(history)
     }
 
-    /// Blames `field` if its `moment` lies in a gap. A read calls this once it has its answer, since it
-    /// may have waited through a restore.
-    pub(crate) fn refuse_gap(
-        &self,
-        history: &History,
-        field: &str,
-        moment: Timestamp,
-    ) -> Result<(), Error> {
-        let Some(gap) = history.gap_at(moment).filter(|_| !self.names_history()) else {
-            return Ok(());
-        };
-        let problem = format!(
-            "lies after {}, where a restore or a recovery left the books, and before the cluster \
-             opened again. The old cluster may have answered otherwise. To read these books there, \
-             name their history, {}",
-            spell(gap.intact_through),
-            history.id(),
-        );
-        Err(Error::HistoryChanged(Invalid::new(field, problem)))
-    }
-
-    /// The moment after which a reader of the feed or the action log goes on. `None` is the beginning.
-    pub(crate) fn place_of(
-        &self,
-        start: Option<Start>,
-        listing: Listing,
-        history: &History,
-    ) -> Result<Option<Timestamp>, Error> {
-        match start {
-            None => Ok(None),
-            Some(Start::Cursor(cursor)) => cursor.place_in(listing, history),
-            Some(Start::Since(moment)) => {
-                // A page from the beginning can end just before it.
-                refuse_before(history.began, "since", moment.next())?;
-                self.refuse_gap(history, "since", moment).map(|()| Some(moment))
-            }
-        }
-    }
-
     /// The moment at which a list goes on, whose row is at `position`.
     pub(crate) async fn moment_of(
         &self,
@@ -138,25 +99,64 @@ impl<C: Cluster> Client<C> {
         cursor.place_in(listing, &*self.history_from(position, Via::Route).await?)
     }
 
-    /// The cursor with which such a list goes on at `moment`.
-    pub(crate) async fn cursor_of(
-        &self,
-        moment: Option<Timestamp>,
-        listing: Listing,
-        position: Position,
-    ) -> Result<Option<Cursor>, Error> {
-        let Some(moment) = moment else { return Ok(None) };
-        Ok(Some(Cursor::new(listing, &*self.history_from(position, Via::Route).await?, moment)))
-    }
-
     /// A cursor with which a list begins at the moment `at`, if the books can be read there.
     pub async fn cursor_at(&self, listing: Listing, at: Timestamp) -> Result<Cursor, Error> {
         let history = self.history().await?;
         refuse_before(history.began, "at", at)?;
-        self.refuse_gap(&history, "at", at).map(|()| Cursor::new(listing, &history, at))
+        refuse_gap(self, &history, "at", at).map(|()| Cursor::new(listing, &history, at))
     }
+}
 
-    fn names_history(&self) -> bool {
-        self.is_salvaging || matches!(self.cluster.expected_history(), Some(Expected::Named(_)))
+/// Blames `field` if its `moment` lies in a gap. A read calls this once it has its answer, since it
+/// may have waited through a restore.
+pub(crate) fn refuse_gap<C: Cluster>(
+    client: &Client<C>,
+    history: &History,
+    field: &str,
+    moment: Timestamp,
+) -> Result<(), Error> {
+    let Some(gap) = history.gap_at(moment).filter(|_| !names_history(client)) else {
+        return Ok(());
+    };
+    let problem = format!(
+        "lies after {}, where a restore or a recovery left the books, and before the cluster \
+         opened again. The old cluster may have answered otherwise. To read these books there, \
+         name their history, {}",
+        spell(gap.intact_through),
+        history.id(),
+    );
+    Err(Error::HistoryChanged(Invalid::new(field, problem)))
+}
+
+/// The moment after which a reader of the feed or the action log goes on. `None` is the beginning.
+pub(crate) fn place_of<C: Cluster>(
+    client: &Client<C>,
+    start: Option<Start>,
+    listing: Listing,
+    history: &History,
+) -> Result<Option<Timestamp>, Error> {
+    match start {
+        None => Ok(None),
+        Some(Start::Cursor(cursor)) => cursor.place_in(listing, history),
+        Some(Start::Since(moment)) => {
+            // A page from the beginning can end just before it.
+            refuse_before(history.began, "since", moment.next())?;
+            refuse_gap(client, history, "since", moment).map(|()| Some(moment))
+        }
     }
+}
+
+/// The cursor with which such a list goes on at `moment`.
+pub(crate) async fn cursor_of<C: Cluster>(
+    client: &Client<C>,
+    moment: Option<Timestamp>,
+    listing: Listing,
+    position: Position,
+) -> Result<Option<Cursor>, Error> {
+    let Some(moment) = moment else { return Ok(None) };
+    Ok(Some(Cursor::new(listing, &*client.history_from(position, Via::Route).await?, moment)))
+}
+
+fn names_history<C: Cluster>(client: &Client<C>) -> bool {
+    client.is_salvaging || matches!(client.cluster.expected_history(), Some(Expected::Named(_)))
 }

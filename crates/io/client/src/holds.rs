@@ -15,8 +15,9 @@ use tally_types::{Key, Position, Response, ScanKind, Span, When};
 
 use crate::{
     Client, Cluster, Via,
-    doubt::is_conflict,
+    doubt::{begin_call, is_conflict},
     moments::{CheckedWhen, Moment},
+    payments::find_record,
     statements::row_of,
 };
 
@@ -81,7 +82,7 @@ impl<C: Cluster> Client<C> {
         // Few holds are ever adjusted, so the terms are read only if the capture does not fit those that were placed.
         let ending = match placed.terms().capture(capture.clone(), portion, options.clone()) {
             Ok(ending) => ending,
-            Err(_) => self.terms_now(&placed).await?.capture(capture, portion, options)?,
+            Err(_) => terms_now(self, &placed).await?.capture(capture, portion, options)?,
         };
         self.end_hold(&ending).await
     }
@@ -92,23 +93,6 @@ impl<C: Cluster> Client<C> {
             Ok(placed) => self.end_hold(&placed.void()).await,
             Err(unknown_hold) => Ok(unknown_hold),
         }
-    }
-
-    pub(crate) async fn terms_now(&self, placed: &Placed) -> Result<HoldTerms, Error> {
-        let TransferKey { payer, id } = placed.hold.transfer().key();
-        placed.terms().as_read(self.call(HoldTerms::request(payer, &id, When::Now)).await?)
-    }
-
-    /// A hold's terms and its named captures at one moment, after a request that quoted the `old` terms has met a conflict.
-    pub(crate) async fn standing(&self, old: &HoldTerms) -> Result<(HoldTerms, Endings), Error> {
-        let TransferKey { payer, id } = old.hold().transfer().key();
-        let read = async {
-            let then = CheckedWhen::from(self.fix_past(payer, CheckedWhen::NOW).await?);
-            let terms = self.call(HoldTerms::request(payer, &id, then.get()));
-            try_join(terms, self.named_captures(payer, &id, then, MAX_CAPTURES)).await
-        };
-        let (terms, captures) = read.await.map_err(Error::at_picked_timestamp)?;
-        Ok((old.as_read(terms)?, captures))
     }
 
     /// A hold that was placed and not declined, or else the decline of whatever needed it.
@@ -137,49 +121,8 @@ impl<C: Cluster> Client<C> {
 
     /// Sends the capture or the void of a hold that is at hand, which saves looking it up.
     pub async fn end_hold(&self, ending: &HoldEnding) -> Result<Receipt, Error> {
-        let call = self.begin_call();
-        call.conclude(call.send_ending(ending).await)
-    }
-
-    async fn send_ending(&self, ending: &HoldEnding) -> Result<Receipt, Error> {
-        let (mut ending, mut response) =
-            (Cow::Borrowed(ending), self.call(ending.request()).await?);
-        // Each conflict means that another capture or an adjustment has committed.
-        for _ in 0..=MAX_CAPTURES {
-            if !is_conflict(&response) {
-                let mut receipt = self.receipt_of(&ending, response).await?;
-                let hold = ending.hold().transfer().id();
-                self.explain(hold, &mut receipt).await.map_err(Error::after_decline)?;
-                return Ok(receipt);
-            }
-            let (terms, earlier) = self.standing(ending.terms()).await?;
-            ending = Cow::Owned(ending.after(terms, &earlier));
-            response = self.call(ending.request()).await?;
-        }
-        Err(Error::OutcomeUnknown)
-    }
-
-    /// A capture of the rest names the whole hold at first. It is the retry of a declined capture
-    /// of those amounts only if they were still the rest at that decline. A hold that was over had none.
-    async fn receipt_of(&self, ending: &HoldEnding, response: Response) -> Result<Receipt, Error> {
-        let receipt = ending.receipt(response.clone())?;
-        let Status::Declined { reason, .. } = receipt.status else { return Ok(receipt) };
-        let (first, _) =
-            HoldEnding::found(ending.id(), response.clone())?.ok_or(Error::Unintelligible)?;
-        // That the hold was over is true of any amounts.
-        if reason == Reason::HoldExpired || !ending.is_rest() || first.is_rest() {
-            return Ok(receipt);
-        }
-        let (hold, then) = (ending.hold().transfer().id(), Moment::from(&receipt));
-        let earlier = self.named_captures(receipt.payer, hold, then.into(), MAX_CAPTURES);
-        let (earlier, last) = try_join(earlier, self.last_endings(receipt.payer, hold, then))
-            .await
-            .map_err(Error::after_decline)?;
-        let had_ended = HoldEnding::explain(receipt.timestamp, &last) != Reason::HoldExpired;
-        if had_ended || ending.after(first.terms().clone(), &earlier).taken() != first.taken() {
-            return Err(Error::IdConflict(Difference::Capture));
-        }
-        Ok(receipt)
+        let call = begin_call(self);
+        call.conclude(send_ending(&call, ending).await)
     }
 
     /// If a capture or a void was declined because its hold was no longer in force, says why that was. Only what
@@ -191,7 +134,7 @@ impl<C: Cluster> Client<C> {
     ) -> Result<(), Error> {
         let then = Moment::from(&*receipt);
         if let Status::Declined { reason: reason @ Reason::HoldExpired, .. } = &mut receipt.status {
-            let endings = self.last_endings(receipt.payer, hold, then).await?;
+            let endings = last_endings(self, receipt.payer, hold, then).await?;
             *reason = HoldEnding::explain(receipt.timestamp, &endings);
         }
         Ok(())
@@ -205,7 +148,7 @@ impl<C: Cluster> Client<C> {
         when: When,
     ) -> Result<AsOf<Option<FoundHold>>, Error> {
         let find = |when| async move {
-            let (at, mut value) = self.hold_so_far(account, id, when).await?;
+            let (at, mut value) = hold_so_far(self, account, id, when).await?;
             let timestamp = at.timestamp();
             if value.is_none() {
                 // A decline need not pass the account's row, so one could still be dated before the read.
@@ -214,7 +157,7 @@ impl<C: Cluster> Client<C> {
                 let end = Position::of(Key::concat(&[&key, &[0]]));
                 let span = Span { start: Position::of(key), end };
                 self.scan(span, timestamp, ScanKind::Commits(timestamp), Via::Route).await?;
-                (_, value) = self.hold_so_far(account, id, at.into()).await?;
+                (_, value) = hold_so_far(self, account, id, at.into()).await?;
             }
             Ok(AsOf { timestamp, value })
         };
@@ -228,47 +171,8 @@ impl<C: Cluster> Client<C> {
         account: AccountId,
         id: &TransferId,
     ) -> Result<Option<AsOf<FoundHold>>, Error> {
-        let (at, value) = self.hold_so_far(account, id, CheckedWhen::NOW).await?;
+        let (at, value) = hold_so_far(self, account, id, CheckedWhen::NOW).await?;
         Ok(AsOf { timestamp: at.timestamp(), value }.transpose())
-    }
-
-    /// As [`Self::find_hold`], but a hold that is not found may yet be declined before that moment.
-    async fn hold_so_far(
-        &self,
-        account: AccountId,
-        id: &TransferId,
-        when: CheckedWhen,
-    ) -> Result<(Moment, Option<FoundHold>), Error> {
-        // Once the account is read, no hold that debits it can come at or below the read's timestamp.
-        let at = self.fix_past(account, when).await?;
-        let Some(placed) = self.placed(account, id).await? else { return Ok((at, None)) };
-        Ok((at, self.hold_as_of(placed, account, at).await?))
-    }
-
-    /// What had become of a hold by `at`, at which the account `read` has been read.
-    pub(crate) async fn hold_as_of(
-        &self,
-        placed: Placed,
-        read: AccountId,
-        at: Moment,
-    ) -> Result<Option<FoundHold>, Error> {
-        let TransferKey { payer, id } = placed.hold.transfer().key();
-        // Every step of a hold that commits writes the payer's row. Once that is read, none can
-        // come at or below the read's timestamp, and those that did have their records.
-        // A tenant cannot read an outsider's row. It need not, since a step that passes `read` by has
-        // an id, and so is in the count of captures.
-        if read != payer && self.reaches(payer) {
-            self.fix_past(payer, at).await.map_err(Error::at_picked_timestamp)?;
-        }
-        let named = self.named_captures(payer, &id, at.into(), MAX_CAPTURES);
-        let terms = self
-            .call(HoldTerms::request(payer, &id, When::At(at.timestamp())))
-            .map_err(Error::at_picked_timestamp);
-        let (mut endings, unnamed, terms) =
-            try_join3(named, self.unnamed_endings(payer, &id), terms).await?;
-        endings.extend(unnamed);
-        let terms = placed.terms().as_read(terms)?;
-        Ok(placed.as_of(at.timestamp(), terms, &endings))
     }
 
     /// Looks up the hold that was placed with this reference, as it is now.
@@ -277,24 +181,7 @@ impl<C: Cluster> Client<C> {
         reference: &Reference,
     ) -> Result<Option<AsOf<FoundHold>>, Error> {
         let Some(owner) = self.owner_of(reference).await?.value else { return Ok(None) };
-        self.indexed_hold(owner).await
-    }
-
-    /// Looks up a hold that an index names, under an account that the caller may read.
-    pub(crate) async fn indexed_hold(
-        &self,
-        key: TransferKey,
-    ) -> Result<Option<AsOf<FoundHold>>, Error> {
-        let TransferKey { payer, id } = key;
-        if self.reaches(payer) {
-            return self.find_hold_now(payer, &id).await;
-        }
-        let Some(placed) = self.placed(payer, &id).await? else { return Ok(None) };
-        // Release 0.1.0 let another write have the same id under this account, so it is not looked up there.
-        let account = placed.hold.transfer().legs()[0].account;
-        let at = self.fix_past(account, CheckedWhen::NOW).await?;
-        let value = self.hold_as_of(placed, account, at).await?;
-        Ok(AsOf { timestamp: at.timestamp(), value }.transpose())
+        indexed_hold(self, owner).await
     }
 
     pub(crate) async fn placed(
@@ -302,31 +189,7 @@ impl<C: Cluster> Client<C> {
         account: AccountId,
         id: &TransferId,
     ) -> Result<Option<Placed>, Error> {
-        Placed::found(id, self.find_record(account, id).await?.1)
-    }
-
-    /// Whatever may have ended a hold by `through`. Of its named captures, only the last can.
-    async fn last_endings(
-        &self,
-        payer: AccountId,
-        id: &TransferId,
-        through: Moment,
-    ) -> Result<Endings, Error> {
-        // Every ending writes the payer's row. Once that is read, not even a slow clock can date
-        // one before `through`.
-        self.fix_past(payer, through).await.map_err(Error::at_picked_timestamp)?;
-        let named = self.named_captures(payer, id, through.into(), 1);
-        let (named, unnamed) = try_join(named, self.unnamed_endings(payer, id)).await?;
-        Ok([named, unnamed].concat())
-    }
-
-    async fn unnamed_endings(&self, payer: AccountId, id: &TransferId) -> Result<Endings, Error> {
-        let requests = [HoldEnding::find_capture(payer, id), HoldEnding::find_void(payer, id)];
-        let mut endings = Vec::new();
-        for result in self.cluster.call_all(requests.into_iter()).await {
-            endings.extend(HoldEnding::found(id, result?)?);
-        }
-        Ok(endings)
+        Placed::found(id, find_record(self, account, id).await?.1)
     }
 
     /// The last `most` of a hold's named captures that had committed by then, oldest first.
@@ -364,31 +227,7 @@ impl<C: Cluster> Client<C> {
             from = next;
         }
         ids.reverse();
-        self.find_captures(payer, &ids).await
-    }
-
-    /// Each capture's record quotes its hold, so the first few tell how many to ask for at once.
-    async fn find_captures(&self, payer: AccountId, ids: &[TransferId]) -> Result<Endings, Error> {
-        let (mut captures, mut at_once, mut largest) = (Vec::new(), FEW_CAPTURES as usize, 1);
-        while let Some(ids) = ids[captures.len()..].chunks(at_once).next() {
-            let requests = (0..ids.len()).map(|i| Transfer::find_request(payer, &ids[i]));
-            for (id, found) in ids.iter().zip(self.cluster.call_all(requests).await) {
-                let found = found?;
-                largest = largest.max(found.bytes_read());
-                captures.push(HoldEnding::found(id, found)?.ok_or(Error::Unintelligible)?);
-            }
-            at_once = ROUND_BYTES.div_ceil(largest);
-        }
-        Ok(captures)
-    }
-
-    /// The transfer that a hold became, if it had a capture with no id.
-    pub(crate) async fn find_capture(
-        &self,
-        payer: AccountId,
-        id: &TransferId,
-    ) -> Result<Option<(Transfer, Receipt)>, Error> {
-        Transfer::found(id, self.call(HoldEnding::find_capture(payer, id)).await?)
+        find_captures(self, payer, &ids).await
     }
 
     /// Changes an account, once for each `id`, which is separate from those of its transfers.
@@ -436,4 +275,186 @@ impl<C: Cluster> Client<C> {
         let text = metadata_from_response(response.map_err(Error::at_picked_timestamp)?)?.value;
         Ok(AsOf { timestamp, value: value.map(|_| text) })
     }
+}
+
+pub(crate) async fn terms_now<C: Cluster>(
+    client: &Client<C>,
+    placed: &Placed,
+) -> Result<HoldTerms, Error> {
+    let TransferKey { payer, id } = placed.hold.transfer().key();
+    placed.terms().as_read(client.call(HoldTerms::request(payer, &id, When::Now)).await?)
+}
+
+/// A hold's terms and its named captures at one moment, after a request that quoted the `old` terms has met a conflict.
+pub(crate) async fn standing<C: Cluster>(
+    client: &Client<C>,
+    old: &HoldTerms,
+) -> Result<(HoldTerms, Endings), Error> {
+    let TransferKey { payer, id } = old.hold().transfer().key();
+    let read = async {
+        let then = CheckedWhen::from(client.fix_past(payer, CheckedWhen::NOW).await?);
+        let terms = client.call(HoldTerms::request(payer, &id, then.get()));
+        try_join(terms, client.named_captures(payer, &id, then, MAX_CAPTURES)).await
+    };
+    let (terms, captures) = read.await.map_err(Error::at_picked_timestamp)?;
+    Ok((old.as_read(terms)?, captures))
+}
+
+async fn send_ending<C: Cluster>(
+    client: &Client<C>,
+    ending: &HoldEnding,
+) -> Result<Receipt, Error> {
+    let (mut ending, mut response) = (Cow::Borrowed(ending), client.call(ending.request()).await?);
+    // Each conflict means that another capture or an adjustment has committed.
+    for _ in 0..=MAX_CAPTURES {
+        if !is_conflict(&response) {
+            let mut receipt = receipt_of(client, &ending, response).await?;
+            let hold = ending.hold().transfer().id();
+            client.explain(hold, &mut receipt).await.map_err(Error::after_decline)?;
+            return Ok(receipt);
+        }
+        let (terms, earlier) = standing(client, ending.terms()).await?;
+        ending = Cow::Owned(ending.after(terms, &earlier));
+        response = client.call(ending.request()).await?;
+    }
+    Err(Error::OutcomeUnknown)
+}
+
+/// A capture of the rest names the whole hold at first. It is the retry of a declined capture
+/// of those amounts only if they were still the rest at that decline. A hold that was over had none.
+async fn receipt_of<C: Cluster>(
+    client: &Client<C>,
+    ending: &HoldEnding,
+    response: Response,
+) -> Result<Receipt, Error> {
+    let receipt = ending.receipt(response.clone())?;
+    let Status::Declined { reason, .. } = receipt.status else { return Ok(receipt) };
+    let (first, _) =
+        HoldEnding::found(ending.id(), response.clone())?.ok_or(Error::Unintelligible)?;
+    // That the hold was over is true of any amounts.
+    if reason == Reason::HoldExpired || !ending.is_rest() || first.is_rest() {
+        return Ok(receipt);
+    }
+    let (hold, then) = (ending.hold().transfer().id(), Moment::from(&receipt));
+    let earlier = client.named_captures(receipt.payer, hold, then.into(), MAX_CAPTURES);
+    let (earlier, last) = try_join(earlier, last_endings(client, receipt.payer, hold, then))
+        .await
+        .map_err(Error::after_decline)?;
+    let had_ended = HoldEnding::explain(receipt.timestamp, &last) != Reason::HoldExpired;
+    if had_ended || ending.after(first.terms().clone(), &earlier).taken() != first.taken() {
+        return Err(Error::IdConflict(Difference::Capture));
+    }
+    Ok(receipt)
+}
+
+/// As [`Client::find_hold`], but a hold that is not found may yet be declined before that moment.
+async fn hold_so_far<C: Cluster>(
+    client: &Client<C>,
+    account: AccountId,
+    id: &TransferId,
+    when: CheckedWhen,
+) -> Result<(Moment, Option<FoundHold>), Error> {
+    // Once the account is read, no hold that debits it can come at or below the read's timestamp.
+    let at = client.fix_past(account, when).await?;
+    let Some(placed) = client.placed(account, id).await? else { return Ok((at, None)) };
+    Ok((at, hold_as_of(client, placed, account, at).await?))
+}
+
+/// What had become of a hold by `at`, at which the account `read` has been read.
+pub(crate) async fn hold_as_of<C: Cluster>(
+    client: &Client<C>,
+    placed: Placed,
+    read: AccountId,
+    at: Moment,
+) -> Result<Option<FoundHold>, Error> {
+    let TransferKey { payer, id } = placed.hold.transfer().key();
+    // Every step of a hold that commits writes the payer's row. Once that is read, none can
+    // come at or below the read's timestamp, and those that did have their records.
+    // A tenant cannot read an outsider's row. It need not, since a step that passes `read` by has
+    // an id, and so is in the count of captures.
+    if read != payer && client.reaches(payer) {
+        client.fix_past(payer, at).await.map_err(Error::at_picked_timestamp)?;
+    }
+    let named = client.named_captures(payer, &id, at.into(), MAX_CAPTURES);
+    let terms = client
+        .call(HoldTerms::request(payer, &id, When::At(at.timestamp())))
+        .map_err(Error::at_picked_timestamp);
+    let (mut endings, unnamed, terms) =
+        try_join3(named, unnamed_endings(client, payer, &id), terms).await?;
+    endings.extend(unnamed);
+    let terms = placed.terms().as_read(terms)?;
+    Ok(placed.as_of(at.timestamp(), terms, &endings))
+}
+
+/// Looks up a hold that an index names, under an account that the caller may read.
+pub(crate) async fn indexed_hold<C: Cluster>(
+    client: &Client<C>,
+    key: TransferKey,
+) -> Result<Option<AsOf<FoundHold>>, Error> {
+    let TransferKey { payer, id } = key;
+    if client.reaches(payer) {
+        return client.find_hold_now(payer, &id).await;
+    }
+    let Some(placed) = client.placed(payer, &id).await? else { return Ok(None) };
+    // Release 0.1.0 let another write have the same id under this account, so it is not looked up there.
+    let account = placed.hold.transfer().legs()[0].account;
+    let at = client.fix_past(account, CheckedWhen::NOW).await?;
+    let value = hold_as_of(client, placed, account, at).await?;
+    Ok(AsOf { timestamp: at.timestamp(), value }.transpose())
+}
+
+/// Whatever may have ended a hold by `through`. Of its named captures, only the last can.
+async fn last_endings<C: Cluster>(
+    client: &Client<C>,
+    payer: AccountId,
+    id: &TransferId,
+    through: Moment,
+) -> Result<Endings, Error> {
+    // Every ending writes the payer's row. Once that is read, not even a slow clock can date
+    // one before `through`.
+    client.fix_past(payer, through).await.map_err(Error::at_picked_timestamp)?;
+    let named = client.named_captures(payer, id, through.into(), 1);
+    let (named, unnamed) = try_join(named, unnamed_endings(client, payer, id)).await?;
+    Ok([named, unnamed].concat())
+}
+
+async fn unnamed_endings<C: Cluster>(
+    client: &Client<C>,
+    payer: AccountId,
+    id: &TransferId,
+) -> Result<Endings, Error> {
+    let requests = [HoldEnding::find_capture(payer, id), HoldEnding::find_void(payer, id)];
+    let mut endings = Vec::new();
+    for result in client.cluster.call_all(requests.into_iter()).await {
+        endings.extend(HoldEnding::found(id, result?)?);
+    }
+    Ok(endings)
+}
+
+/// Each capture's record quotes its hold, so the first few tell how many to ask for at once.
+async fn find_captures<C: Cluster>(
+    client: &Client<C>,
+    payer: AccountId,
+    ids: &[TransferId],
+) -> Result<Endings, Error> {
+    let (mut captures, mut at_once, mut largest) = (Vec::new(), FEW_CAPTURES as usize, 1);
+    while let Some(ids) = ids[captures.len()..].chunks(at_once).next() {
+        let requests = (0..ids.len()).map(|i| Transfer::find_request(payer, &ids[i]));
+        for (id, found) in ids.iter().zip(client.cluster.call_all(requests).await) {
+            let found = found?;
+            largest = largest.max(found.bytes_read());
+            captures.push(HoldEnding::found(id, found)?.ok_or(Error::Unintelligible)?);
+        }
+        at_once = ROUND_BYTES.div_ceil(largest);
+    }
+    Ok(captures)
+}
+
+/// The transfer that a hold became, if it had a capture with no id.
+pub(crate) async fn find_capture<C: Cluster>(
+    client: &Client<C>,
+    payer: AccountId,
+    id: &TransferId,
+) -> Result<Option<(Transfer, Receipt)>, Error> {
+    Transfer::found(id, client.call(HoldEnding::find_capture(payer, id)).await?)
 }

@@ -8,7 +8,7 @@ use tally_types::{Order, Position, ScanKind, Scanned, Timestamp, When};
 use crate::{
     Client, Cluster, Via,
     cluster::WINDOW,
-    moments::{CheckedWhen, Moment},
+    moments::{CheckedWhen, Moment, present_at},
 };
 
 /// A page goes on into the next range only while it is smaller than this.
@@ -53,8 +53,8 @@ impl<C: Cluster> Client<C> {
         let near = Position::of(self::keys::row(first)?);
         let (at, value) = self.read_when(near, when, |when| self.read_key(first, when)).await?;
         let mut values = vec![value];
-        let read = match self.read_rest(keys, at, WINDOW, &mut values).await {
-            Err(Error::Overloaded) => self.read_rest(keys, at, NARROW_WINDOW, &mut values).await,
+        let read = match read_rest(self, keys, at, WINDOW, &mut values).await {
+            Err(Error::Overloaded) => read_rest(self, keys, at, NARROW_WINDOW, &mut values).await,
             read => read,
         };
         // The first read has shown that a node accepts the timestamp, whoever supplied it.
@@ -62,26 +62,9 @@ impl<C: Cluster> Client<C> {
         Ok(AsOf { timestamp: at.timestamp(), value: values })
     }
 
-    /// Reads the keys that have no values yet, a `window` of them at a time.
-    async fn read_rest(
-        &self,
-        keys: &[Vec<u8>],
-        at: Moment,
-        window: usize,
-        values: &mut Vec<Option<Vec<u8>>>,
-    ) -> Result<(), Error> {
-        let rest =
-            stream::iter(values.len()..keys.len()).map(|i| self.read_key(&keys[i], at.into()));
-        let mut rest = rest.buffered(window);
-        while let Some((_, value)) = rest.try_next().await? {
-            values.push(value);
-        }
-        Ok(())
-    }
-
     /// A timestamp above every commit acknowledged so far, from the range where `range` starts.
     pub async fn snapshot(&self, range: &KeyRange) -> Result<Timestamp, Error> {
-        Ok(self.present_at(start_of(range)?).await?.timestamp())
+        Ok(present_at(self, start_of(range)?).await?.timestamp())
     }
 
     /// Reads the first `limit` keys of a range as of `at`, or fewer if they pass about a megabyte.
@@ -149,6 +132,22 @@ impl<C: Cluster> Client<C> {
     pub async fn split_at_key(&self, key: &[u8]) -> Result<(), Error> {
         self.send_order(Order::Split(Position::of(keys::row(key)?)), None).await
     }
+}
+
+/// Reads the keys that have no values yet, a `window` of them at a time.
+async fn read_rest<C: Cluster>(
+    client: &Client<C>,
+    keys: &[Vec<u8>],
+    at: Moment,
+    window: usize,
+    values: &mut Vec<Option<Vec<u8>>>,
+) -> Result<(), Error> {
+    let rest = stream::iter(values.len()..keys.len()).map(|i| client.read_key(&keys[i], at.into()));
+    let mut rest = rest.buffered(window);
+    while let Some((_, value)) = rest.try_next().await? {
+        values.push(value);
+    }
+    Ok(())
 }
 
 /// Where a range of keys begins.

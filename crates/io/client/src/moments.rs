@@ -10,7 +10,7 @@ use tally_ledger::{
 };
 use tally_types::{DataRequest, Head, Key, Position, Response, Timestamp, When};
 
-use crate::{Client, Cluster, Via, reservations::Sighting};
+use crate::{Client, Cluster, Via, history::refuse_gap, reservations::Sighting};
 
 const MOMENT_FORMATS: &str =
     "nanoseconds since 1970, or an RFC 3339 time such as 2027-01-04T09:30:00Z";
@@ -138,7 +138,7 @@ impl<C: Cluster> Client<C> {
         let When::At(at) = when else { return read.map_err(Error::at_picked_timestamp) };
         if matches!(read, Ok(_) | Err(Error::Invalid(_))) {
             // Boxed, so that the future of a plain read stays small.
-            Box::pin(self.check_moment_near(near, "at", at)).await?;
+            Box::pin(check_moment_near(self, near, "at", at)).await?;
         }
         read
     }
@@ -154,16 +154,11 @@ impl<C: Cluster> Client<C> {
         let read = |_| async {
             let at = match chosen {
                 Some(at) => Moment(at),
-                None => self.present_at(near.clone()).await?,
+                None => present_at(self, near.clone()).await?,
             };
             Ok(AsOf { timestamp: at.0, value: read(at).await? })
         };
         self.read_when(near.clone(), when, read).await
-    }
-
-    /// A moment after every commit acknowledged so far, by the clock of the range at `position`.
-    pub(crate) async fn present_at(&self, position: Position) -> Result<Moment, Error> {
-        Ok(Moment(self.clock_at(position).await?.latest))
     }
 
     /// Reads a row. From then on, it does not change at or below the moment that this returns.
@@ -192,20 +187,28 @@ impl<C: Cluster> Client<C> {
 
     /// Blames `field` if its `moment` is before the books began, or in a gap of their history.
     pub async fn check_moment(&self, field: &str, moment: Timestamp) -> Result<(), Error> {
-        self.check_moment_near(keys::span().start, field, moment).await
+        check_moment_near(self, keys::span().start, field, moment).await
     }
+}
 
-    /// The same, for a read that needs only the range at `position`.
-    pub(crate) async fn check_moment_near(
-        &self,
-        position: Position,
-        field: &str,
-        moment: Timestamp,
-    ) -> Result<(), Error> {
-        let history = self.history_from(position, Via::Route).await?;
-        refuse_before(history.began, field, moment)?;
-        self.refuse_gap(&history, field, moment)
-    }
+/// A moment after every commit acknowledged so far, by the clock of the range at `position`.
+pub(crate) async fn present_at<C: Cluster>(
+    client: &Client<C>,
+    position: Position,
+) -> Result<Moment, Error> {
+    Ok(Moment(client.clock_at(position).await?.latest))
+}
+
+/// The same, for a read that needs only the range at `position`.
+pub(crate) async fn check_moment_near<C: Cluster>(
+    client: &Client<C>,
+    position: Position,
+    field: &str,
+    moment: Timestamp,
+) -> Result<(), Error> {
+    let history = client.history_from(position, Via::Route).await?;
+    refuse_before(history.began, field, moment)?;
+    refuse_gap(client, &history, field, moment)
 }
 
 /// Reads the answer to a read of a row.

@@ -57,7 +57,7 @@ impl<C: Cluster> Client<C> {
             return Ok(Some(account));
         }
         let key = keys::name(name.as_str(), self.namespace());
-        let found = NameEntry::account_in(&self.head(key.clone(), When::Now).await?)?;
+        let found = NameEntry::account_in(&head(self, key.clone(), When::Now).await?)?;
         if let Some((cache, account)) = self.cluster.names().zip(found) {
             cache.0.insert(key, account);
         }
@@ -75,7 +75,7 @@ impl<C: Cluster> Client<C> {
         let (None, When::At(at)) = (found, when) else { return Ok(found) };
         // This waits for a moment that is ahead, by which the name may yet be taken.
         let key = keys::name(name.as_str(), self.namespace());
-        let read = |at: Moment| self.head(key.clone(), When::At(at.timestamp()));
+        let read = |at: Moment| head(self, key.clone(), When::At(at.timestamp()));
         let head = self.read_at(Position::of(key.clone()), Some(at), read).await;
         let head = head.map_err(|error| error.blaming("at"))?.value;
         NameEntry::account_in(&head)
@@ -102,16 +102,7 @@ impl<C: Cluster> Client<C> {
 
     /// The name of an account that is known to exist.
     pub async fn name_of(&self, account: AccountId) -> Result<Option<AccountName>, Error> {
-        Ok(self.opening_terms(account, When::Now).await?.name)
-    }
-
-    pub(crate) async fn opening_terms(
-        &self,
-        account: AccountId,
-        when: When,
-    ) -> Result<OpeningTerms, Error> {
-        let head = self.head(keys::terms(account), when).await;
-        OpeningTerms::from_head(&head.map_err(Error::at_picked_timestamp)?)
+        Ok(opening_terms(self, account, When::Now).await?.name)
     }
 
     /// Lists up to `limit` of the accounts whose names start with `prefix`, from the `cursor` that an earlier
@@ -182,13 +173,6 @@ impl<C: Cluster> Client<C> {
         self.cluster.tenant().map(Tenant::namespace)
     }
 
-    async fn head(&self, key: Key, when: When) -> Result<Head, Error> {
-        match self.call(DataRequest::Read { key, when }).await? {
-            Response::Row { head, .. } => Ok(head),
-            _ => Err(Error::Unintelligible),
-        }
-    }
-
     /// The first `limit` rows that a span had at `at`.
     pub(crate) async fn rows(
         &self,
@@ -206,5 +190,21 @@ impl<C: Cluster> Client<C> {
             rest = more;
         }
         Ok(all)
+    }
+}
+
+pub(crate) async fn opening_terms<C: Cluster>(
+    client: &Client<C>,
+    account: AccountId,
+    when: When,
+) -> Result<OpeningTerms, Error> {
+    let head = head(client, keys::terms(account), when).await;
+    OpeningTerms::from_head(&head.map_err(Error::at_picked_timestamp)?)
+}
+
+async fn head<C: Cluster>(client: &Client<C>, key: Key, when: When) -> Result<Head, Error> {
+    match client.call(DataRequest::Read { key, when }).await? {
+        Response::Row { head, .. } => Ok(head),
+        _ => Err(Error::Unintelligible),
     }
 }

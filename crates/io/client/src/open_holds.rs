@@ -11,8 +11,11 @@ use tally_types::{DataRequest, ReservationIndex, Response, Timestamp, When};
 
 use crate::{
     Client, Cluster,
+    cluster::if_shown,
+    history::cursor_of,
+    holds::hold_as_of,
     moments::Moment,
-    reservations::Sighting,
+    reservations::{Sighting, with_index},
     statements::{check_limit, row_of},
 };
 
@@ -55,10 +58,10 @@ impl<C: Cluster> Client<C> {
             (Moment::from(seen), highest(placings, limit as usize + 1))
         };
         let key = keys::account(account);
-        let (at, placings) = self.with_index((&key, Sighting { at, head }, true), newest).await?;
+        let (at, placings) = with_index(self, (&key, Sighting { at, head }, true), newest).await?;
 
         let wanted = placings.len().min(limit as usize);
-        let lookups = (0..wanted).map(|i| self.placed_at(account, placings[i], at));
+        let lookups = (0..wanted).map(|i| placed_at(self, account, placings[i], at));
         let mut lookups = stream::iter(lookups).buffered(LOOKUP_WINDOW);
         let (mut holds, mut done, mut bytes) = (Vec::new(), 0, 0);
         while bytes < MAX_PAGE_BYTES
@@ -69,37 +72,37 @@ impl<C: Cluster> Client<C> {
             done += 1;
         }
         let next = placings.get(done).copied();
-        let next = self.cursor_of(next, Listing::OpenHolds, row_of(account)).await?;
+        let next = cursor_of(self, next, Listing::OpenHolds, row_of(account)).await?;
         let page = HoldPage { holds, next };
         Ok(AsOf { timestamp: at.timestamp(), value: Some(page) })
     }
+}
 
-    /// The hold that was placed against `account` at `since`, as of `at`. There are several only if their
-    /// commits [tied](tally_types::Version::tied), and some of those may have ended.
-    async fn placed_at(
-        &self,
-        account: AccountId,
-        since: Timestamp,
-        at: Moment,
-    ) -> Result<Vec<FoundHold>, Error> {
-        let (key, when) = (keys::account(account), When::At(since));
-        let listed = self.call(DataRequest::History { key, when, limit: 1 }).await;
-        let Response::History { versions, .. } = listed.map_err(Error::at_picked_timestamp)? else {
-            return Err(Error::Unintelligible);
+/// The hold that was placed against `account` at `since`, as of `at`. There are several only if their
+/// commits [tied](tally_types::Version::tied), and some of those may have ended.
+async fn placed_at<C: Cluster>(
+    client: &Client<C>,
+    account: AccountId,
+    since: Timestamp,
+    at: Moment,
+) -> Result<Vec<FoundHold>, Error> {
+    let (key, when) = (keys::account(account), When::At(since));
+    let listed = client.call(DataRequest::History { key, when, limit: 1 }).await;
+    let Response::History { versions, .. } = listed.map_err(Error::at_picked_timestamp)? else {
+        return Err(Error::Unintelligible);
+    };
+    let placing = versions.first().ok_or(Error::Unintelligible)?;
+    let causes = placing.writes().filter_map(|(_, cause)| keys::parse_transfer(cause?));
+    let causes: Vec<_> = causes.collect();
+    let mut holds = Vec::new();
+    for (payer, id) in causes {
+        let Some(placed) = if_shown(client, payer, client.placed(payer, &id)).await? else {
+            continue;
         };
-        let placing = versions.first().ok_or(Error::Unintelligible)?;
-        let causes = placing.writes().filter_map(|(_, cause)| keys::parse_transfer(cause?));
-        let causes: Vec<_> = causes.collect();
-        let mut holds = Vec::new();
-        for (payer, id) in causes {
-            let Some(placed) = self.if_shown(payer, self.placed(payer, &id)).await? else {
-                continue;
-            };
-            let found = self.hold_as_of(placed, account, at).await?;
-            holds.extend(found.filter(|found| found.state == HoldState::Held));
-        }
-        Ok(holds)
+        let found = hold_as_of(client, placed, account, at).await?;
+        holds.extend(found.filter(|found| found.state == HoldState::Held));
     }
+    Ok(holds)
 }
 
 /// The `count` highest of these timestamps, each once, from the highest down.

@@ -7,7 +7,7 @@ use tally_ledger::{
 };
 use tally_types::{When, testhooks::reached};
 
-use crate::{Client, Cluster, Runtime, cluster::WINDOW};
+use crate::{Client, Cluster, Runtime, cluster::WINDOW, doubt::resume_call, names::opening_terms};
 
 /// How many ids an opening tries, if others keep taking the ones that it picks.
 const MAX_TRIES: usize = 16;
@@ -17,16 +17,7 @@ const RUNS_OF_IDS: [u128; 9] = [1, 1, 4, 16, 64, 256, 1024, 4096, 65_536];
 impl<C: Cluster> Client<C> {
     /// Opens an account, unless it is open already with the same settings, and no name.
     pub async fn open_account(&self, account: NewAccount) -> Result<Opened, Error> {
-        self.open_plain(account, None).await
-    }
-
-    async fn open_plain(
-        &self,
-        account: NewAccount,
-        credit_limit: Option<i64>,
-    ) -> Result<Opened, Error> {
-        let opened = account.opened(self.call(account.request()).await?)?;
-        self.refuse_other_terms(account.id, credit_limit, opened).await
+        open_plain(self, account, None).await
     }
 
     /// Opens many accounts, each independently. The results are in the same order.
@@ -34,29 +25,38 @@ impl<C: Cluster> Client<C> {
         let openings = stream::iter(0..accounts.len()).map(|i| self.open_account(accounts[i]));
         openings.buffered(WINDOW).collect().await
     }
+}
 
-    /// An id may have been picked for somebody's name. Whoever asks for that id alone must not take the
-    /// account for their own. Nor does the account's row say which `credit_limit` it was opened with.
-    pub(crate) async fn refuse_other_terms(
-        &self,
-        id: AccountId,
-        credit_limit: Option<i64>,
-        opened: Opened,
-    ) -> Result<Opened, Error> {
-        if opened.created {
-            return Ok(opened);
-        }
-        // The request's own first copy may have opened the account.
-        let call = self.resume_call(true);
-        let terms = call.conclude(call.opening_terms(id, When::At(opened.timestamp)).await)?;
-        if terms.name.is_some() {
-            return Err(Error::IdConflict(Difference::Name));
-        }
-        if credit_limit.is_some_and(|it| it != terms.credit_limit) {
-            return Err(Error::IdConflict(Difference::CreditLimit));
-        }
-        Ok(opened)
+async fn open_plain<C: Cluster>(
+    client: &Client<C>,
+    account: NewAccount,
+    credit_limit: Option<i64>,
+) -> Result<Opened, Error> {
+    let opened = account.opened(client.call(account.request()).await?)?;
+    refuse_other_terms(client, account.id, credit_limit, opened).await
+}
+
+/// An id may have been picked for somebody's name. Whoever asks for that id alone must not take the
+/// account for their own. Nor does the account's row say which `credit_limit` it was opened with.
+pub(crate) async fn refuse_other_terms<C: Cluster>(
+    client: &Client<C>,
+    id: AccountId,
+    credit_limit: Option<i64>,
+    opened: Opened,
+) -> Result<Opened, Error> {
+    if opened.created {
+        return Ok(opened);
     }
+    // The request's own first copy may have opened the account.
+    let call = resume_call(client, true);
+    let terms = call.conclude(opening_terms(&call, id, When::At(opened.timestamp)).await)?;
+    if terms.name.is_some() {
+        return Err(Error::IdConflict(Difference::Name));
+    }
+    if credit_limit.is_some_and(|it| it != terms.credit_limit) {
+        return Err(Error::IdConflict(Difference::CreditLimit));
+    }
+    Ok(opened)
 }
 
 impl<C: Runtime> Client<C> {
@@ -64,25 +64,25 @@ impl<C: Runtime> Client<C> {
     /// Idempotent: if the name or the id is that of just such an account, nothing changes.
     pub async fn open(&self, spec: &AccountSpec) -> Result<(AccountId, Opened), Error> {
         if let Some(plain) = spec.as_plain() {
-            return Ok((plain.id, self.open_plain(plain, spec.credit_limit).await?));
+            return Ok((plain.id, open_plain(self, plain, spec.credit_limit).await?));
         }
         // A retry may have any metadata.
         AccountSpec { metadata: String::new(), ..spec.clone() }.check()?;
         for _ in 0..MAX_TRIES {
-            if let Some(existing) = self.existing(spec).await? {
+            if let Some(existing) = existing(self, spec).await? {
                 return Ok(existing);
             }
             spec.check()?;
             let id = match spec.id {
                 Some(id) => id,
-                None => self.pick_id().await?,
+                None => pick_id(self).await?,
             };
             let request = spec.opening(id, self.namespace()).request(self.cluster.random() as u64);
             let response = self.call(request).await?;
             // An unconfined caller will not find a tenant's name by looking again.
             if let Some(owner) = spec.name.as_ref().and(Opening::namesake(&response))
                 && self.namespace().is_none()
-                && self.opening_terms(owner, When::Now).await?.namespace.is_some()
+                && opening_terms(self, owner, When::Now).await?.namespace.is_some()
             {
                 return Err(Error::IdConflict(Difference::NameTaken(owner)));
             }
@@ -93,41 +93,43 @@ impl<C: Runtime> Client<C> {
         }
         Err(Error::Overloaded)
     }
+}
 
-    /// The account that has the name or the id of `spec`. It is a conflict if that is not what `spec` asks for.
-    async fn existing(&self, spec: &AccountSpec) -> Result<Option<(AccountId, Opened)>, Error> {
-        let named = match &spec.name {
-            Some(name) => self.account_named(name).await?,
-            None => None,
-        };
-        let Some(id) = named.or(spec.id) else { return Ok(None) };
-        let read = self.balance(id, When::Now).await?;
-        let Some(account) = read.value else { return Ok(None) };
-        let terms = self.opening_terms(id, When::At(read.timestamp)).await?;
-        spec.check_repeats(&account, &terms, self.namespace())?;
-        Ok(Some((id, Opened { timestamp: read.timestamp, created: false, state: account.state })))
-    }
+/// The account that has the name or the id of `spec`. It is a conflict if that is not what `spec` asks for.
+async fn existing<C: Runtime>(
+    client: &Client<C>,
+    spec: &AccountSpec,
+) -> Result<Option<(AccountId, Opened)>, Error> {
+    let named = match &spec.name {
+        Some(name) => client.account_named(name).await?,
+        None => None,
+    };
+    let Some(id) = named.or(spec.id) else { return Ok(None) };
+    let read = client.balance(id, When::Now).await?;
+    let Some(account) = read.value else { return Ok(None) };
+    let terms = opening_terms(client, id, When::At(read.timestamp)).await?;
+    spec.check_repeats(&account, &terms, client.namespace())?;
+    Ok(Some((id, Opened { timestamp: read.timestamp, created: false, state: account.state })))
+}
 
-    /// An id that is likely to be free. Random ids spread new accounts over the ranges, and need no counter.
-    async fn pick_id(&self) -> Result<AccountId, Error> {
-        let tenant = self.cluster.tenant();
-        let (first, last) = tenant.map_or(PICKED_IDS, |it| it.accounts()).into_inner();
-        let count = u128::from(last.0.saturating_sub(first.0)) + 1;
-        let id = |offset: u128| AccountId(first.0 + (offset % count) as u64);
-        if tenant.is_none() {
-            return Ok(id(self.cluster.random()));
-        }
-        // A tenant's span may be nearly full, so ever longer runs of it are read.
-        for length in RUNS_OF_IDS {
-            let start = self.cluster.random() % count;
-            let ids: Vec<_> = (start..start + count.min(length)).map(id).collect();
-            if let Some(free) =
-                self.balances(&ids, When::Now).await?.value.iter().position(Option::is_none)
-            {
-                return Ok(ids[free]);
-            }
-        }
-        Err(Invalid::new("id", "is required: no free one was found among the token's accounts")
-            .into())
+/// An id that is likely to be free. Random ids spread new accounts over the ranges, and need no counter.
+async fn pick_id<C: Runtime>(client: &Client<C>) -> Result<AccountId, Error> {
+    let tenant = client.cluster.tenant();
+    let (first, last) = tenant.map_or(PICKED_IDS, |it| it.accounts()).into_inner();
+    let count = u128::from(last.0.saturating_sub(first.0)) + 1;
+    let id = |offset: u128| AccountId(first.0 + (offset % count) as u64);
+    if tenant.is_none() {
+        return Ok(id(client.cluster.random()));
     }
+    // A tenant's span may be nearly full, so ever longer runs of it are read.
+    for length in RUNS_OF_IDS {
+        let start = client.cluster.random() % count;
+        let ids: Vec<_> = (start..start + count.min(length)).map(id).collect();
+        if let Some(free) =
+            client.balances(&ids, When::Now).await?.value.iter().position(Option::is_none)
+        {
+            return Ok(ids[free]);
+        }
+    }
+    Err(Invalid::new("id", "is required: no free one was found among the token's accounts").into())
 }

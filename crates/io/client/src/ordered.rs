@@ -9,7 +9,7 @@ use std::borrow::Cow;
 use tally_ledger::{Error, MAX_BATCH_TRANSFERS, Receipt, Sequence, Sequenced, Transfer};
 use tally_types::Response;
 
-use crate::{Client, Cluster};
+use crate::{Client, Cluster, calendar::calendar_for, doubt::resume_call};
 
 /// A batch of at most this many goes one by one, so that at most one outcome is ever unknown.
 const SHORT_BATCH: usize = 8;
@@ -31,7 +31,7 @@ impl<C: Cluster> Client<C> {
         &self,
         transfers: &[Transfer],
     ) -> Vec<Result<Receipt, Error>> {
-        let (transfers, results) = match self.place_all(transfers).await {
+        let (transfers, results) = match place_all(self, transfers).await {
             Ok(placed) => placed,
             Err(error) => return vec![Err(error); transfers.len()],
         };
@@ -52,7 +52,7 @@ impl<C: Cluster> Client<C> {
     /// be part of a [`Sequence`], its decline is not recorded, and so its id stays free. After a passing error,
     /// any of the rest may have committed too.
     pub async fn commit_in_order(&self, transfers: &[Transfer]) -> Result<(), (usize, Error)> {
-        let (transfers, results) = self.place_all(transfers).await.map_err(|error| (0, error))?;
+        let (transfers, results) = place_all(self, transfers).await.map_err(|error| (0, error))?;
         // Nothing may be sent that comes after one that is refused.
         let end =
             results.iter().position(Option::is_some).map_or(transfers.len(), |place| place + 1);
@@ -72,24 +72,24 @@ impl<C: Cluster> Client<C> {
         }
         Ok(())
     }
+}
 
-    /// The transfers as they must be sent, and the result of each whose date the calendar refuses.
-    async fn place_all<'a>(
-        &self,
-        transfers: &'a [Transfer],
-    ) -> Result<(Cow<'a, [Transfer]>, Results), Error> {
-        let (mut placed, mut results) = (Cow::Borrowed(transfers), vec![None; transfers.len()]);
-        if let Some(calendar) = self.calendar_for(transfers).await? {
-            for (place, transfer) in transfers.iter().enumerate() {
-                match transfer.placed_in(&calendar) {
-                    Ok(Cow::Borrowed(_)) => {}
-                    Ok(Cow::Owned(other)) => placed.to_mut()[place] = other,
-                    Err(invalid) => results[place] = Some(Err(invalid.into())),
-                }
+/// The transfers as they must be sent, and the result of each whose date the calendar refuses.
+async fn place_all<'a, C: Cluster>(
+    client: &Client<C>,
+    transfers: &'a [Transfer],
+) -> Result<(Cow<'a, [Transfer]>, Results), Error> {
+    let (mut placed, mut results) = (Cow::Borrowed(transfers), vec![None; transfers.len()]);
+    if let Some(calendar) = calendar_for(client, transfers).await? {
+        for (place, transfer) in transfers.iter().enumerate() {
+            match transfer.placed_in(&calendar) {
+                Ok(Cow::Borrowed(_)) => {}
+                Ok(Cow::Owned(other)) => placed.to_mut()[place] = other,
+                Err(invalid) => results[place] = Some(Err(invalid.into())),
             }
         }
-        Ok((placed, results))
     }
+    Ok((placed, results))
 }
 
 /// The result of each transfer of a batch, if it has one yet.
@@ -177,7 +177,7 @@ impl<'a, C: Cluster> OrderedBatch<'a, C> {
     }
 
     async fn send_alone(&mut self, place: usize) {
-        let call = self.client.resume_call(place < self.doubt_below);
+        let call = resume_call(self.client, place < self.doubt_below);
         let result = call.conclude(call.transfer(&self.transfers[place]).await);
         if self.suspect != Some(place) && result.is_ok() {
             self.grow();

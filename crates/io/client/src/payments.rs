@@ -11,8 +11,12 @@ use tally_types::{Denial, Head, Position, Response, Timestamp, When};
 
 use crate::{
     Client, Cluster, calendar,
-    cluster::WINDOW,
-    moments::{CheckedWhen, Moment, seen},
+    calendar::calendar_for,
+    cluster::{WINDOW, if_shown},
+    doubt::begin_call,
+    holds::find_capture,
+    moments::{CheckedWhen, Moment, present_at, seen},
+    reservations::account_in,
     statements::row_of,
 };
 
@@ -20,7 +24,7 @@ impl<C: Cluster> Client<C> {
     /// Commits or declines a transfer, and returns its outcome. Idempotent: a transfer that already
     /// has an outcome keeps it.
     pub async fn transfer(&self, transfer: &Transfer) -> Result<Receipt, Error> {
-        let calendar = self.calendar_for(slice::from_ref(transfer)).await?;
+        let calendar = calendar_for(self, slice::from_ref(transfer)).await?;
         let request = calendar::placed(transfer, calendar.as_ref())?.request();
         transfer.receipt(self.call(request).await?)
     }
@@ -41,22 +45,12 @@ impl<C: Cluster> Client<C> {
 
     /// Commits all of a batch at one timestamp, or declines all of it. The receipts are in order.
     pub async fn transfer_atomically(&self, batch: &AtomicBatch) -> Result<Vec<Receipt>, Error> {
-        let batch = match self.calendar_for(batch.transfers()).await? {
+        let batch = match calendar_for(self, batch.transfers()).await? {
             Some(calendar) => batch.placed_in(&calendar)?,
             None => Cow::Borrowed(batch),
         };
-        let call = self.begin_call();
-        call.conclude(call.send_batch(&batch).await)
-    }
-
-    async fn send_batch(&self, batch: &AtomicBatch) -> Result<Vec<Receipt>, Error> {
-        if let Some(receipts) = batch.receipts(self.call(batch.request()).await?)? {
-            return Ok(receipts);
-        }
-        let all = batch.transfers();
-        let requests = (0..all.len()).map(|i| Transfer::find_request(all[i].payer(), all[i].id()));
-        let found = all.iter().zip(self.cluster.call_all(requests).await);
-        found.map(|(it, found)| batch.decline(it, found.map_err(Error::after_decline)?)).collect()
+        let call = begin_call(self);
+        call.conclude(send_batch(&call, &batch).await)
     }
 
     /// Makes `transfer` a [reversal](Transfer::reversing) of a transfer that is not at hand. It has
@@ -66,37 +60,16 @@ impl<C: Cluster> Client<C> {
         if !transfer.legs().iter().all(|leg| self.reaches(leg.account)) {
             return Err(Denial::Forbidden.into());
         }
-        match self.find_unexplained(of.payer, &of.id).await? {
+        match find_unexplained(self, of.payer, &of.id).await? {
             Some((original, receipt)) if receipt.status == Status::Committed => {
                 Ok(transfer.reversing(&original)?)
             }
             found => {
                 let problem = "must name a transfer that has committed, or a capture by its own id";
-                let is_premature = found.is_none() && self.may_become_transfer(of).await?;
+                let is_premature = found.is_none() && may_become_transfer(self, of).await?;
                 Err(Invalid { is_premature, ..Invalid::new("reverses", problem) }.into())
             }
         }
-    }
-
-    /// Whether an id that is no transfer's may yet be. If it is in use, only a hold's capture with no id can give it to one.
-    async fn may_become_transfer(&self, key: &TransferKey) -> Result<bool, Error> {
-        let (payer, record) = self.find_record(key.payer, &key.id).await?;
-        if Placed::found(&key.id, record.clone())?.is_none() {
-            // The transfer may have come since it was looked for.
-            return Ok(
-                record == Response::Record(None) || Transfer::found(&key.id, record)?.is_some()
-            );
-        }
-        let capture =
-            HoldEnding::found(&key.id, self.call(HoldEnding::find_capture(payer, &key.id)).await?)?;
-        if capture.is_some_and(|(_, receipt)| receipt.status != Status::Committed) {
-            return Ok(false);
-        }
-        let Some(AsOf { value: hold, .. }) = self.find_hold_now(key.payer, &key.id).await? else {
-            return Ok(true);
-        };
-        let is_just_captured = hold.captures.iter().any(|(capture, _)| *capture.id() == key.id);
-        Ok(hold.state == HoldState::Held || is_just_captured)
     }
 
     /// Looks up the transfer that committed with this reference.
@@ -160,7 +133,7 @@ impl<C: Cluster> Client<C> {
         account: AccountId,
         id: &TransferId,
     ) -> Result<Option<(Transfer, Receipt)>, Error> {
-        let Some((transfer, mut receipt)) = self.find_unexplained(account, id).await? else {
+        let Some((transfer, mut receipt)) = find_unexplained(self, account, id).await? else {
             return Ok(None);
         };
         if let Some(hold) = transfer.hold() {
@@ -169,53 +142,11 @@ impl<C: Cluster> Client<C> {
         Ok(Some((transfer, receipt)))
     }
 
-    /// As [`Self::find_transfer`], but a capture that came too late is not told how its hold ended.
-    async fn find_unexplained(
-        &self,
-        account: AccountId,
-        id: &TransferId,
-    ) -> Result<Option<(Transfer, Receipt)>, Error> {
-        let (payer, response) = self.find_record(account, id).await?;
-        let taken = matches!(response, Response::Record(Some(_)));
-        match Transfer::found(id, response)? {
-            None if taken => self.find_capture(payer, id).await,
-            found => Ok(found),
-        }
-    }
-
-    /// Looks up the record that has this id under `account`, by way of its pointer if there is one. Returns
-    /// the account that it lies under, too.
-    pub(crate) async fn find_record(
-        &self,
-        account: AccountId,
-        id: &TransferId,
-    ) -> Result<(AccountId, Response), Error> {
-        let response = self.call(Transfer::find_request(account, id)).await?;
-        let Some(payer) = pointer::redirection(&response) else { return Ok((account, response)) };
-        let find = async { self.call(Transfer::find_request(payer, id)).await.map(Some) };
-        match self.if_shown(payer, find).await? {
-            Some(found @ Response::Record(Some(_))) => Ok((payer, found)),
-            Some(_) => Err(Error::Unintelligible),
-            // A tenant is not shown an outsider's decline.
-            None => Ok((account, Response::Record(None))),
-        }
-    }
-
     /// Reads an account: `None` if it did not exist at that moment. Here and in every other read, a
     /// moment before the books began is invalid, and one in a gap needs its history [named](crate::Expected).
     pub async fn balance(&self, id: AccountId, when: When) -> Result<AsOf<Option<Account>>, Error> {
-        let read = self.read_when(row_of(id), when, |when| self.read_account(id, when));
+        let read = self.read_when(row_of(id), when, |when| read_account(self, id, when));
         read.await.map(|(at, value)| AsOf { timestamp: at.timestamp(), value })
-    }
-
-    /// As [`Self::balance`], as a step of another read.
-    pub(crate) async fn read_account(
-        &self,
-        id: AccountId,
-        when: CheckedWhen,
-    ) -> Result<(Moment, Option<Account>), Error> {
-        let row = self.read_row(keys::account(id), when).await.map_err(|it| it.blaming("at"))?;
-        Ok((row.0, self.account_in(id, row).await?))
     }
 
     /// Reads accounts at one moment, in the order given: `None` for each that did not exist.
@@ -224,57 +155,138 @@ impl<C: Cluster> Client<C> {
         ids: &[AccountId],
         when: When,
     ) -> Result<AsOf<Vec<Option<Account>>>, Error> {
-        let read = self.read_when(first_row(ids)?, when, |when| self.read_accounts(ids, when));
+        let read = self.read_when(first_row(ids)?, when, |when| read_accounts(self, ids, when));
         read.await.map(|(at, value)| AsOf { timestamp: at.timestamp(), value })
     }
+}
 
-    /// As [`Self::balances`], as a step of another read.
-    pub(crate) async fn read_accounts(
-        &self,
-        ids: &[AccountId],
-        when: CheckedWhen,
-    ) -> Result<(Moment, Vec<Option<Account>>), Error> {
-        // An account's range picks the moment, which is why a client needs no clock.
-        let at = match (ids, when.moment()) {
-            (_, Some(at)) => at,
-            ([only], None) => {
-                return self.read_account(*only, when).await.map(|(at, it)| (at, vec![it]));
-            }
-            // Reading the first row for its timestamp would wait for its intents before the others'.
-            _ if when == CheckedWhen::NOW => self.present_at(first_row(ids)?).await?,
-            _ => self.oldest_pick(ids, when).await?,
-        };
-        let mut accounts = Vec::with_capacity(ids.len());
-        for ids in ids.chunks(WINDOW) {
-            for (id, row) in ids.iter().zip(self.rows_of(ids, at.into()).await) {
-                accounts.push(self.account_in(*id, row?).await?);
-            }
+async fn send_batch<C: Cluster>(
+    client: &Client<C>,
+    batch: &AtomicBatch,
+) -> Result<Vec<Receipt>, Error> {
+    if let Some(receipts) = batch.receipts(client.call(batch.request()).await?)? {
+        return Ok(receipts);
+    }
+    let all = batch.transfers();
+    let requests = (0..all.len()).map(|i| Transfer::find_request(all[i].payer(), all[i].id()));
+    let found = all.iter().zip(client.cluster.call_all(requests).await);
+    found.map(|(it, found)| batch.decline(it, found.map_err(Error::after_decline)?)).collect()
+}
+
+/// Whether an id that is no transfer's may yet be. If it is in use, only a hold's capture with no id can give it to one.
+async fn may_become_transfer<C: Cluster>(
+    client: &Client<C>,
+    key: &TransferKey,
+) -> Result<bool, Error> {
+    let (payer, record) = find_record(client, key.payer, &key.id).await?;
+    if Placed::found(&key.id, record.clone())?.is_none() {
+        // The transfer may have come since it was looked for.
+        return Ok(record == Response::Record(None) || Transfer::found(&key.id, record)?.is_some());
+    }
+    let capture =
+        HoldEnding::found(&key.id, client.call(HoldEnding::find_capture(payer, &key.id)).await?)?;
+    if capture.is_some_and(|(_, receipt)| receipt.status != Status::Committed) {
+        return Ok(false);
+    }
+    let Some(AsOf { value: hold, .. }) = client.find_hold_now(key.payer, &key.id).await? else {
+        return Ok(true);
+    };
+    let is_just_captured = hold.captures.iter().any(|(capture, _)| *capture.id() == key.id);
+    Ok(hold.state == HoldState::Held || is_just_captured)
+}
+
+/// As [`Client::find_transfer`], but a capture that came too late is not told how its hold ended.
+async fn find_unexplained<C: Cluster>(
+    client: &Client<C>,
+    account: AccountId,
+    id: &TransferId,
+) -> Result<Option<(Transfer, Receipt)>, Error> {
+    let (payer, response) = find_record(client, account, id).await?;
+    let taken = matches!(response, Response::Record(Some(_)));
+    match Transfer::found(id, response)? {
+        None if taken => find_capture(client, payer, id).await,
+        found => Ok(found),
+    }
+}
+
+/// Looks up the record that has this id under `account`, by way of its pointer if there is one. Returns
+/// the account that it lies under, too.
+pub(crate) async fn find_record<C: Cluster>(
+    client: &Client<C>,
+    account: AccountId,
+    id: &TransferId,
+) -> Result<(AccountId, Response), Error> {
+    let response = client.call(Transfer::find_request(account, id)).await?;
+    let Some(payer) = pointer::redirection(&response) else { return Ok((account, response)) };
+    let find = async { client.call(Transfer::find_request(payer, id)).await.map(Some) };
+    match if_shown(client, payer, find).await? {
+        Some(found @ Response::Record(Some(_))) => Ok((payer, found)),
+        Some(_) => Err(Error::Unintelligible),
+        // A tenant is not shown an outsider's decline.
+        None => Ok((account, Response::Record(None))),
+    }
+}
+
+/// As [`Client::balance`], as a step of another read.
+pub(crate) async fn read_account<C: Cluster>(
+    client: &Client<C>,
+    id: AccountId,
+    when: CheckedWhen,
+) -> Result<(Moment, Option<Account>), Error> {
+    let row = client.read_row(keys::account(id), when).await.map_err(|it| it.blaming("at"))?;
+    Ok((row.0, account_in(client, id, row).await?))
+}
+
+/// As [`Client::balances`], as a step of another read.
+pub(crate) async fn read_accounts<C: Cluster>(
+    client: &Client<C>,
+    ids: &[AccountId],
+    when: CheckedWhen,
+) -> Result<(Moment, Vec<Option<Account>>), Error> {
+    // An account's range picks the moment, which is why a client needs no clock.
+    let at = match (ids, when.moment()) {
+        (_, Some(at)) => at,
+        ([only], None) => {
+            return read_account(client, *only, when).await.map(|(at, it)| (at, vec![it]));
         }
-        Ok((at, accounts))
-    }
-
-    /// The oldest of the moments that these accounts' ranges pick. A range without a majority can
-    /// serve no moment later than its own pick.
-    async fn oldest_pick(&self, ids: &[AccountId], when: CheckedWhen) -> Result<Moment, Error> {
-        let mut oldest = None::<Moment>;
-        for ids in ids.chunks(WINDOW) {
-            for row in self.rows_of(ids, when).await {
-                let (at, _) = row?;
-                oldest = Some(oldest.unwrap_or(at).or_earlier(at.timestamp()));
-            }
+        // Reading the first row for its timestamp would wait for its intents before the others'.
+        _ if when == CheckedWhen::NOW => present_at(client, first_row(ids)?).await?,
+        _ => oldest_pick(client, ids, when).await?,
+    };
+    let mut accounts = Vec::with_capacity(ids.len());
+    for ids in ids.chunks(WINDOW) {
+        for (id, row) in ids.iter().zip(rows_of(client, ids, at.into()).await) {
+            accounts.push(account_in(client, *id, row?).await?);
         }
-        oldest.ok_or(Error::Unintelligible)
     }
+    Ok((at, accounts))
+}
 
-    async fn rows_of(
-        &self,
-        ids: &[AccountId],
-        when: CheckedWhen,
-    ) -> impl Iterator<Item = Result<(Moment, Head), Error>> + use<C> {
-        let requests = (0..ids.len()).map(|i| Account::request(ids[i], when.get()));
-        let results = self.cluster.call_all(requests).await.into_iter();
-        results.map(|result| seen(result.map_err(|it| Error::from(it).blaming("at"))?))
+/// The oldest of the moments that these accounts' ranges pick. A range without a majority can
+/// serve no moment later than its own pick.
+async fn oldest_pick<C: Cluster>(
+    client: &Client<C>,
+    ids: &[AccountId],
+    when: CheckedWhen,
+) -> Result<Moment, Error> {
+    let mut oldest = None::<Moment>;
+    for ids in ids.chunks(WINDOW) {
+        for row in rows_of(client, ids, when).await {
+            let (at, _) = row?;
+            oldest = Some(oldest.unwrap_or(at).or_earlier(at.timestamp()));
+        }
     }
+    oldest.ok_or(Error::Unintelligible)
+}
+
+async fn rows_of<C: Cluster>(
+    client: &Client<C>,
+    ids: &[AccountId],
+    when: CheckedWhen,
+) -> impl Iterator<Item = Result<(Moment, Head), Error>> + use<C> {
+    let requests = (0..ids.len()).map(|i| Account::request(ids[i], when.get()));
+    let results = client.cluster.call_all(requests).await.into_iter();
+    results.map(|result| seen(result.map_err(|it| Error::from(it).blaming("at"))?))
 }
 
 /// Where the first of these accounts lies.

@@ -8,7 +8,11 @@ use tally_types::{
     Descriptor, Gap, MAX_STAMPED_WAIT, Position, RangeRequest, Response, Span, Timestamp,
 };
 
-use crate::{Client, Cluster, Runtime, Via, cluster::WINDOW};
+use crate::{
+    Client, Cluster, Runtime, Via,
+    cluster::WINDOW,
+    cross_check::{check_corrections, cross_check_after},
+};
 
 /// What the gate has found of a recovered cluster.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,9 +55,9 @@ impl<C: Runtime> Client<C> {
     /// Cross-checks a recovered cluster, in about `max_bytes` of memory, and opens it if nothing is torn
     /// or in doubt. If this is cut short, the same call finishes the work.
     pub async fn verify_recovery(&self, max_bytes: usize) -> Result<Verification, Error> {
-        let Some(gap) = self.last_gap().await? else { return Ok(Verification::NotRecovered) };
+        let Some(gap) = last_gap(self).await? else { return Ok(Verification::NotRecovered) };
         let findings = match gap.resumed {
-            Timestamp::MAX => Some(self.cross_check_gap(gap, max_bytes).await?),
+            Timestamp::MAX => Some(cross_check_gap(self, gap, max_bytes).await?),
             _ => None,
         };
         if let Some(findings) = findings.clone().filter(|it| it.go_back_to().is_some()) {
@@ -63,11 +67,11 @@ impl<C: Runtime> Client<C> {
         // The directory's range goes first, and its log decides between rivals. From then on the others
         // may be open and written to, so they could not be checked again.
         let now = self.clock().await?.latest.max(gap.intact_through.next());
-        let gap = self.resume(Position::first(), now).await?.0;
+        let gap = resume(self, Position::first(), now).await?.0;
         let pieces = stream::iter(self.pieces(Span::of_schemas()).await);
         let resume_all = async |Span { mut start, end }| {
             while start < end {
-                start = self.resume(start, gap.resumed).await?.1;
+                start = resume(self, start, gap.resumed).await?.1;
             }
             Ok::<_, Error>(())
         };
@@ -82,48 +86,56 @@ impl<C: Runtime> Client<C> {
         let range = self.describe(Span::of_schemas().start, Via::RouteWithRetries).await?;
         let gap = range.status.route.descriptor.gaps.last().copied();
         let Some(gap) = gap.filter(|gap| gap.resumed == Timestamp::MAX) else { return Ok(None) };
-        Ok(Some(Salvage::new(gap, &self.cross_check_gap(gap, max_bytes).await?)))
+        Ok(Some(Salvage::new(gap, &cross_check_gap(self, gap, max_bytes).await?)))
     }
+}
 
-    async fn cross_check_gap(&self, gap: Gap, max_bytes: usize) -> Result<Findings, Error> {
-        // Only leaseholders are asked, since the directory's list may be incomplete.
-        let (mut ranges, mut position) = (Vec::new(), Span::of_schemas().start);
-        while position < Position::last() {
-            let range = self.describe(position, Via::RouteWithRetries).await?;
-            position = range.span().end.clone();
-            ranges.push(range.status.route.descriptor);
-        }
-        let mut estimated = Vec::new();
-        for range in ranges.iter_mut().filter(|it| it.lost_after == Descriptor::ESTIMATED_LOSS) {
-            // Whatever read a lost write was stamped after that write's wait.
-            Arc::make_mut(range).lost_after = Some(gap.intact_through + MAX_STAMPED_WAIT);
-            estimated.push(range.span.clone());
-        }
-        let client = self.salvaging();
-        if estimated.is_empty() {
-            return client.cross_check_after(gap.intact_through, &ranges, max_bytes).await;
-        }
-        let mut findings = client.cross_check_after(Timestamp::ZERO, &ranges, max_bytes).await?;
-        client.check_corrections(&estimated, &mut findings).await?;
-        Ok(findings)
+async fn cross_check_gap<C: Runtime>(
+    client: &Client<C>,
+    gap: Gap,
+    max_bytes: usize,
+) -> Result<Findings, Error> {
+    // Only leaseholders are asked, since the directory's list may be incomplete.
+    let (mut ranges, mut position) = (Vec::new(), Span::of_schemas().start);
+    while position < Position::last() {
+        let range = client.describe(position, Via::RouteWithRetries).await?;
+        position = range.span().end.clone();
+        ranges.push(range.status.route.descriptor);
     }
+    let mut estimated = Vec::new();
+    for range in ranges.iter_mut().filter(|it| it.lost_after == Descriptor::ESTIMATED_LOSS) {
+        // Whatever read a lost write was stamped after that write's wait.
+        Arc::make_mut(range).lost_after = Some(gap.intact_through + MAX_STAMPED_WAIT);
+        estimated.push(range.span.clone());
+    }
+    let client = client.salvaging();
+    if estimated.is_empty() {
+        return cross_check_after(&client, gap.intact_through, &ranges, max_bytes).await;
+    }
+    let mut findings = cross_check_after(&client, Timestamp::ZERO, &ranges, max_bytes).await?;
+    check_corrections(&client, &estimated, &mut findings).await?;
+    Ok(findings)
+}
 
-    /// The gap of the recovery that made this cluster, if one did.
-    async fn last_gap(&self) -> Result<Option<Gap>, Error> {
-        let directory = self.describe(Position::first(), Via::Route).await?;
-        Ok(directory.status.route.descriptor.gaps.last().copied())
-    }
+/// The gap of the recovery that made this cluster, if one did.
+async fn last_gap<C: Runtime>(client: &Client<C>) -> Result<Option<Gap>, Error> {
+    let directory = client.describe(Position::first(), Via::Route).await?;
+    Ok(directory.status.route.descriptor.gaps.last().copied())
+}
 
-    /// Opens one range. Returns its gap, and where it ends.
-    async fn resume(&self, position: Position, at: Timestamp) -> Result<(Gap, Position), Error> {
-        let request = RangeRequest::Resume(position.clone(), at).into();
-        let Response::Routes(routes) = self.cluster.call(request, Via::RouteWithRetries).await?
-        else {
-            return Err(Error::Unintelligible);
-        };
-        let mut ranges = routes.iter().map(|route| &route.descriptor);
-        let range = ranges.find(|it| it.span.contains(&position) && !it.is_unverified());
-        let opened = range.and_then(|it| Some((*it.gaps.last()?, it.span.end.clone())));
-        opened.ok_or(Error::Unintelligible)
-    }
+/// Opens one range. Returns its gap, and where it ends.
+async fn resume<C: Runtime>(
+    client: &Client<C>,
+    position: Position,
+    at: Timestamp,
+) -> Result<(Gap, Position), Error> {
+    let request = RangeRequest::Resume(position.clone(), at).into();
+    let Response::Routes(routes) = client.cluster.call(request, Via::RouteWithRetries).await?
+    else {
+        return Err(Error::Unintelligible);
+    };
+    let mut ranges = routes.iter().map(|route| &route.descriptor);
+    let range = ranges.find(|it| it.span.contains(&position) && !it.is_unverified());
+    let opened = range.and_then(|it| Some((*it.gaps.last()?, it.span.end.clone())));
+    opened.ok_or(Error::Unintelligible)
 }

@@ -25,22 +25,17 @@ impl<C: Cluster> Client<C> {
 
     /// What each range but the directory's holds, in order of key.
     pub async fn range_contents(&self) -> Result<Vec<Contents>, Error> {
-        self.walk(advance(Contents::Blank), |_| true).await
+        walk(self, advance(Contents::Blank), |_| true).await
     }
 
     /// What the first of them holds. Each step of a restore begins with that one.
     pub async fn first_contents(&self) -> Result<Contents, Error> {
-        Ok(self.walk(advance(Contents::Blank), |_| false).await?[0])
+        Ok(walk(self, advance(Contents::Blank), |_| false).await?[0])
     }
 
     /// As [`Self::range_contents`], asked at the start of a backup, so that a node can log it as one.
     pub async fn begin_backup(&self) -> Result<Vec<Contents>, Error> {
-        self.walk(RangeRequest::Backup, |_| true).await
-    }
-
-    /// As [`Self::range_contents`], for a node's own client. It is a plain read, which waits for no change to a range.
-    pub(crate) async fn peek_contents(&self) -> Result<Vec<Contents>, Error> {
-        self.begin_backup().await
+        walk(self, RangeRequest::Backup, |_| true).await
     }
 
     /// The timestamp through which all history is in the archive.
@@ -61,7 +56,7 @@ impl<C: Cluster> Client<C> {
     /// Takes the ranges on to `next`, beginning with the first, which so decides between rivals.
     /// If a range has other contents and cannot get there, returns those.
     pub async fn advance_restore(&self, next: Contents) -> Result<Option<Contents>, Error> {
-        let reached = self.walk(advance(next), |found| found == next).await?;
+        let reached = walk(self, advance(next), |found| found == next).await?;
         Ok(reached.into_iter().find(|found| *found != next))
     }
 
@@ -75,10 +70,10 @@ impl<C: Cluster> Client<C> {
         let finish = |gaps: Vec<Gap>| {
             move |at| RangeRequest::Restore(Arc::new(Restore::Finish(at, restored, gaps.clone())))
         };
-        let mut reached = self.walk(finish(gaps), |_| false).await?;
+        let mut reached = walk(self, finish(gaps), |_| false).await?;
         if reached == [restored] {
             let first = self.history_from(Span::of_schemas().start, Via::RouteWithRetries).await?;
-            reached = self.walk(finish(first.gaps.clone()), |found| found == restored).await?;
+            reached = walk(self, finish(first.gaps.clone()), |found| found == restored).await?;
         }
         Ok(reached.into_iter().find(|found| *found != restored))
     }
@@ -86,46 +81,7 @@ impl<C: Cluster> Client<C> {
     /// Opens whichever ranges a restore has shut but not begun to load. Only for a cluster that is
     /// not empty: they will never take a restore again.
     pub async fn call_off_restore(&self) -> Result<(), Error> {
-        self.walk(advance(Contents::Written), |_| true).await.map(drop)
-    }
-
-    /// Asks the first range, and if `go_on` likes its answer, all the others side by side.
-    async fn walk(
-        &self,
-        request: impl Fn(Position) -> RangeRequest,
-        go_on: impl Fn(Contents) -> bool,
-    ) -> Result<Vec<Contents>, Error> {
-        let (first, start) = self.contents(request(Span::of_schemas().start)).await?;
-        let (mut all, end) = (vec![first], Position::last());
-        if start < end && go_on(first) {
-            let pieces = stream::iter(self.pieces(Span { start, end }).await);
-            let walks = pieces.map(|piece| self.walk_piece(piece, &request));
-            all.extend(walks.buffered(PARALLEL_RANGES).try_concat().await?);
-        }
-        Ok(all)
-    }
-
-    async fn walk_piece(
-        &self,
-        mut piece: Span,
-        request: impl Fn(Position) -> RangeRequest,
-    ) -> Result<Vec<Contents>, Error> {
-        let mut all = Vec::new();
-        while piece.start < piece.end {
-            let (contents, end) = self.contents(request(piece.start)).await?;
-            all.push(contents);
-            piece.start = end;
-        }
-        Ok(all)
-    }
-
-    /// What one range holds after a request, and where the range ends.
-    async fn contents(&self, request: RangeRequest) -> Result<(Contents, Position), Error> {
-        let position = request.position().clone();
-        match self.cluster.call(request.into(), Via::RouteWithRetries).await? {
-            Response::Contents { contents, end } if *end > position => Ok((contents, *end)),
-            _ => Err(Error::Unintelligible),
-        }
+        walk(self, advance(Contents::Written), |_| true).await.map(drop)
     }
 
     /// Has a range start at a position in a range that is shut, and returns its route. Unlike an
@@ -145,7 +101,7 @@ impl<C: Cluster> Client<C> {
         mut items: &[Item],
     ) -> Result<(), Error> {
         while let Some(first) = items.first() {
-            match self.restore(Restore::Load(first.position(), layer, items.to_vec())).await? {
+            match restore(self, Restore::Load(first.position(), layer, items.to_vec())).await? {
                 Response::Loaded(count) if (1..=items.len()).contains(&count) => {
                     items = &items[count..];
                 }
@@ -154,13 +110,60 @@ impl<C: Cluster> Client<C> {
         }
         Ok(())
     }
+}
 
-    async fn restore(&self, step: Restore) -> Result<Response, Error> {
-        Ok(self
-            .cluster
-            .call(RangeRequest::Restore(Arc::new(step)).into(), Via::RouteWithRetries)
-            .await?)
+/// As [`Client::range_contents`], for a node's own client. It is a plain read, which waits for no change to a range.
+pub(crate) async fn peek_contents<C: Cluster>(client: &Client<C>) -> Result<Vec<Contents>, Error> {
+    client.begin_backup().await
+}
+
+/// Asks the first range, and if `go_on` likes its answer, all the others side by side.
+async fn walk<C: Cluster>(
+    client: &Client<C>,
+    request: impl Fn(Position) -> RangeRequest,
+    go_on: impl Fn(Contents) -> bool,
+) -> Result<Vec<Contents>, Error> {
+    let (first, start) = contents(client, request(Span::of_schemas().start)).await?;
+    let (mut all, end) = (vec![first], Position::last());
+    if start < end && go_on(first) {
+        let pieces = stream::iter(client.pieces(Span { start, end }).await);
+        let walks = pieces.map(|piece| walk_piece(client, piece, &request));
+        all.extend(walks.buffered(PARALLEL_RANGES).try_concat().await?);
     }
+    Ok(all)
+}
+
+async fn walk_piece<C: Cluster>(
+    client: &Client<C>,
+    mut piece: Span,
+    request: impl Fn(Position) -> RangeRequest,
+) -> Result<Vec<Contents>, Error> {
+    let mut all = Vec::new();
+    while piece.start < piece.end {
+        let (contents, end) = contents(client, request(piece.start)).await?;
+        all.push(contents);
+        piece.start = end;
+    }
+    Ok(all)
+}
+
+/// What one range holds after a request, and where the range ends.
+async fn contents<C: Cluster>(
+    client: &Client<C>,
+    request: RangeRequest,
+) -> Result<(Contents, Position), Error> {
+    let position = request.position().clone();
+    match client.cluster.call(request.into(), Via::RouteWithRetries).await? {
+        Response::Contents { contents, end } if *end > position => Ok((contents, *end)),
+        _ => Err(Error::Unintelligible),
+    }
+}
+
+async fn restore<C: Cluster>(client: &Client<C>, step: Restore) -> Result<Response, Error> {
+    Ok(client
+        .cluster
+        .call(RangeRequest::Restore(Arc::new(step)).into(), Via::RouteWithRetries)
+        .await?)
 }
 
 fn advance(next: Contents) -> impl Fn(Position) -> RangeRequest {

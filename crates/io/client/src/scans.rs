@@ -19,25 +19,18 @@ impl<C: Cluster> Client<C> {
 
     /// The same, from the leaseholder of the range that holds `position`.
     pub async fn clock_at(&self, position: Position) -> Result<Interval, Error> {
-        self.clock_by(position, Via::Route).await
+        clock_by(self, position, Via::Route).await
     }
 
     /// The same, for a caller that may not need the ledger's first range. If that is slow to answer, the
     /// directory is asked too (a hedged request), for as long as a scan would wait.
     pub async fn any_clock(&self) -> Result<Interval, Error> {
-        match self.clock_by(keys::span().start, Via::RouteBriefly).await {
+        match clock_by(self, keys::span().start, Via::RouteBriefly).await {
             Err(error) if error.is_passing() => {
-                let ask = |position| Box::pin(self.clock_by(position, Via::RouteWithRetries));
+                let ask = |position| Box::pin(clock_by(self, position, Via::RouteWithRetries));
                 Ok(select_ok([keys::span().start, Position::first()].map(ask)).await?.0)
             }
             read => read,
-        }
-    }
-
-    async fn clock_by(&self, position: Position, via: Via) -> Result<Interval, Error> {
-        match self.cluster.call(RangeRequest::Clock(position).into(), via).await? {
-            Response::Clock(interval) => Ok(interval),
-            _ => Err(Error::Unintelligible),
         }
     }
 
@@ -62,56 +55,13 @@ impl<C: Cluster> Client<C> {
             return Err(Invalid::new("limit", format!("must be 1 to {MAX_PAGE}")).into());
         }
         let near = keys::start_of(*ids.start());
-        Ok(self.read_at(near, Some(at), |at| self.list_accounts(ids, at, limit)).await?.value)
-    }
-
-    async fn list_accounts(
-        &self,
-        ids: RangeInclusive<AccountId>,
-        at: Moment,
-        limit: u32,
-    ) -> Result<Vec<Account>, Error> {
-        let (mut accounts, at) = (Vec::new(), at.timestamp());
-        let mut rest = Some(keys::span_of(*ids.start(), *ids.end())).filter(|it| it.start < it.end);
-        while let Some(span) = rest.take().filter(|_| accounts.len() < limit as usize) {
-            let kind = ScanKind::Rows(limit - accounts.len() as u32);
-            let (Scanned::Rows(rows), more) = self.scan(span, at, kind, Via::Route).await? else {
-                return Err(Error::Unintelligible);
-            };
-            for (key, head) in rows {
-                let (id, row) =
-                    keys::parse_account(&key).zip(head.row).ok_or(Error::Unintelligible)?;
-                accounts.push(Account::from_row(id, &row, at)?);
-            }
-            rest = more;
-        }
-        Ok(accounts)
+        Ok(self.read_at(near, Some(at), |at| list_accounts(self, ids, at, limit)).await?.value)
     }
 
     /// Cuts a span where the directory thinks that ranges start. The pieces cover it exactly
     /// whatever the directory says, so a stale answer, or none, costs only parallelism.
     pub async fn pieces(&self, span: Span) -> Vec<Span> {
-        self.pieces_by_leaseholder(span).await.into_iter().map(|(piece, _)| piece).collect()
-    }
-
-    /// The same, each with the node that is thought to hold its lease.
-    pub(crate) async fn pieces_by_leaseholder(&self, span: Span) -> Vec<(Span, Option<NodeId>)> {
-        let mut cuts = BTreeMap::from([(span.start.clone(), None), (span.end.clone(), None)]);
-        let mut next = Some(span.start.clone());
-        while let Some(from) = next.take() {
-            let lookup = DirectoryRequest::Lookup { from: from.clone(), limit: MAX_PAGE };
-            let response = self.cluster.call(Request::Directory(lookup.into()), Via::RouteBriefly);
-            let Ok(Response::Routes(routes)) = response.await else { break };
-            for route in routes.iter().filter(|route| route.descriptor.span.overlaps(&span)) {
-                cuts.insert((&route.descriptor.span.start).max(&span.start).clone(), route.leader);
-            }
-            let end = routes.get(MAX_PAGE as usize - 1).map(|last| &last.descriptor.span.end);
-            next = end.filter(|end| from < **end && **end < span.end).cloned();
-        }
-        let pieces = cuts.iter().zip(cuts.keys().skip(1));
-        pieces
-            .map(|((start, node), end)| (Span { start: start.clone(), end: end.clone() }, *node))
-            .collect()
+        pieces_by_leaseholder(self, span).await.into_iter().map(|(piece, _)| piece).collect()
     }
 
     /// Scans all of `span`, a page at a time. Old history may come one period at a time.
@@ -180,6 +130,62 @@ impl<C: Cluster> Client<C> {
             _ => Err(Error::Unintelligible),
         }
     }
+}
+
+async fn clock_by<C: Cluster>(
+    client: &Client<C>,
+    position: Position,
+    via: Via,
+) -> Result<Interval, Error> {
+    match client.cluster.call(RangeRequest::Clock(position).into(), via).await? {
+        Response::Clock(interval) => Ok(interval),
+        _ => Err(Error::Unintelligible),
+    }
+}
+
+async fn list_accounts<C: Cluster>(
+    client: &Client<C>,
+    ids: RangeInclusive<AccountId>,
+    at: Moment,
+    limit: u32,
+) -> Result<Vec<Account>, Error> {
+    let (mut accounts, at) = (Vec::new(), at.timestamp());
+    let mut rest = Some(keys::span_of(*ids.start(), *ids.end())).filter(|it| it.start < it.end);
+    while let Some(span) = rest.take().filter(|_| accounts.len() < limit as usize) {
+        let kind = ScanKind::Rows(limit - accounts.len() as u32);
+        let (Scanned::Rows(rows), more) = client.scan(span, at, kind, Via::Route).await? else {
+            return Err(Error::Unintelligible);
+        };
+        for (key, head) in rows {
+            let (id, row) = keys::parse_account(&key).zip(head.row).ok_or(Error::Unintelligible)?;
+            accounts.push(Account::from_row(id, &row, at)?);
+        }
+        rest = more;
+    }
+    Ok(accounts)
+}
+
+/// The same, each with the node that is thought to hold its lease.
+pub(crate) async fn pieces_by_leaseholder<C: Cluster>(
+    client: &Client<C>,
+    span: Span,
+) -> Vec<(Span, Option<NodeId>)> {
+    let mut cuts = BTreeMap::from([(span.start.clone(), None), (span.end.clone(), None)]);
+    let mut next = Some(span.start.clone());
+    while let Some(from) = next.take() {
+        let lookup = DirectoryRequest::Lookup { from: from.clone(), limit: MAX_PAGE };
+        let response = client.cluster.call(Request::Directory(lookup.into()), Via::RouteBriefly);
+        let Ok(Response::Routes(routes)) = response.await else { break };
+        for route in routes.iter().filter(|route| route.descriptor.span.overlaps(&span)) {
+            cuts.insert((&route.descriptor.span.start).max(&span.start).clone(), route.leader);
+        }
+        let end = routes.get(MAX_PAGE as usize - 1).map(|last| &last.descriptor.span.end);
+        next = end.filter(|end| from < **end && **end < span.end).cloned();
+    }
+    let pieces = cuts.iter().zip(cuts.keys().skip(1));
+    pieces
+        .map(|((start, node), end)| (Span { start: start.clone(), end: end.clone() }, *node))
+        .collect()
 }
 
 /// What a scan finds where its tenant has no keys.

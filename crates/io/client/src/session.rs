@@ -27,6 +27,8 @@ use crate::{
     confinement::census,
     driver::{self, Completion, Lane},
     feed::Detach,
+    openings::refuse_other_terms,
+    reservations::account_seen,
 };
 
 /// What a pool of clients is told when it starts.
@@ -450,7 +452,7 @@ impl Client {
                 Ok(opened) if !opened.created => {
                     let runtime = client.cluster.0.lane.runtime().clone();
                     runtime.spawn(async move {
-                        done(client.refuse_other_terms(account.id, None, opened).await)
+                        done(refuse_other_terms(&client, account.id, None, opened).await)
                     });
                 }
                 result => done(result),
@@ -496,7 +498,7 @@ impl Client {
             }
             Ok(response) => {
                 let (runtime, row) = (client.cluster.0.lane.runtime().clone(), response.clone());
-                runtime.spawn(async move { done(client.account_seen(id, row).await) });
+                runtime.spawn(async move { done(account_seen(&client, id, row).await) });
             }
             Err(failure) => done(Err(failure.clone().into())),
         });

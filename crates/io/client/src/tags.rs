@@ -6,7 +6,10 @@ use tally_ledger::{
 };
 use tally_types::{DataRequest, Key, Position, Response, When};
 
-use crate::{Client, Cluster, open_holds::size_in_memory, statements::check_limit};
+use crate::{
+    Client, Cluster, history::cursor_of, holds::indexed_hold, open_holds::size_in_memory,
+    statements::check_limit,
+};
 
 /// A page ends once its items take this much memory.
 const MAX_PAGE_BYTES: usize = 1 << 20;
@@ -36,7 +39,7 @@ impl<C: Cluster> Client<C> {
         let postings = self.postings(tag, Tagged::Transfers, limit, cursor).await?;
         let find = |TransferKey { payer, id }| async move { self.find_transfer(payer, &id).await };
         let size = |(it, _): &(Transfer, _)| it.detail_bytes();
-        self.look_up(tag.key(Tagged::Transfers), postings, TRANSFER_WINDOW, find, size).await
+        look_up(self, tag.key(Tagged::Transfers), postings, TRANSFER_WINDOW, find, size).await
     }
 
     /// The same for the holds that were placed with a tag, each as it is now.
@@ -49,9 +52,9 @@ impl<C: Cluster> Client<C> {
         let postings = self.postings(tag, Tagged::Holds, limit, cursor).await?;
         let find = |key| async move {
             // A hold that is listed can lie in the future only by a clock that lies.
-            self.indexed_hold(key).await?.ok_or(Error::ClockUncertain).map(Some)
+            indexed_hold(self, key).await?.ok_or(Error::ClockUncertain).map(Some)
         };
-        self.look_up(tag.key(Tagged::Holds), postings, HOLD_WINDOW, find, |found| {
+        look_up(self, tag.key(Tagged::Holds), postings, HOLD_WINDOW, find, |found| {
             size_in_memory(&found.value)
         })
         .await
@@ -87,34 +90,34 @@ impl<C: Cluster> Client<C> {
             let room = u64::from(limit).saturating_sub(items.len() as u64);
             wanted = from.and(older).map_or(0, |older| older.min(room) as u32);
         }
-        Ok(TagPage { items, next: self.cursor_of(from, Listing::Tagged, position).await? })
+        Ok(TagPage { items, next: cursor_of(self, from, Listing::Tagged, position).await? })
     }
+}
 
-    /// Finds what each posting under `key` names, until the page is full.
-    async fn look_up<T, F: Future<Output = Result<Option<T>, Error>>>(
-        &self,
-        key: Key,
-        TagPage { items: postings, next }: TagPage<Posting>,
-        window: usize,
-        find: impl Fn(TransferKey) -> F,
-        size: fn(&T) -> usize,
-    ) -> Result<TagPage<T>, Error> {
-        let lookups = (0..postings.len()).map(|i| find(postings[i].key.clone()));
-        let mut lookups = stream::iter(lookups).buffered(window);
-        let (mut items, mut bytes) = (Vec::new(), 0);
-        while let Some(found) = lookups.try_next().await? {
-            let found = found.ok_or(Error::Unintelligible)?;
-            bytes += size(&found);
-            items.push(found);
-            if let [last, following, ..] = &postings[items.len() - 1..]
-                && bytes >= MAX_PAGE_BYTES
-                && last.timestamp != following.timestamp
-            {
-                let next = Some(following.timestamp);
-                let next = self.cursor_of(next, Listing::Tagged, Position::of(key)).await?;
-                return Ok(TagPage { items, next });
-            }
+/// Finds what each posting under `key` names, until the page is full.
+async fn look_up<T, F: Future<Output = Result<Option<T>, Error>>, C: Cluster>(
+    client: &Client<C>,
+    key: Key,
+    TagPage { items: postings, next }: TagPage<Posting>,
+    window: usize,
+    find: impl Fn(TransferKey) -> F,
+    size: fn(&T) -> usize,
+) -> Result<TagPage<T>, Error> {
+    let lookups = (0..postings.len()).map(|i| find(postings[i].key.clone()));
+    let mut lookups = stream::iter(lookups).buffered(window);
+    let (mut items, mut bytes) = (Vec::new(), 0);
+    while let Some(found) = lookups.try_next().await? {
+        let found = found.ok_or(Error::Unintelligible)?;
+        bytes += size(&found);
+        items.push(found);
+        if let [last, following, ..] = &postings[items.len() - 1..]
+            && bytes >= MAX_PAGE_BYTES
+            && last.timestamp != following.timestamp
+        {
+            let next = Some(following.timestamp);
+            let next = cursor_of(client, next, Listing::Tagged, Position::of(key)).await?;
+            return Ok(TagPage { items, next });
         }
-        Ok(TagPage { items, next })
     }
+    Ok(TagPage { items, next })
 }

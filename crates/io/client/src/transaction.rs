@@ -13,7 +13,7 @@ use tally_types::Timestamp;
 use crate::{
     Client, Cluster, Session,
     keys::start_of,
-    moments::{CheckedWhen, Moment},
+    moments::{CheckedWhen, Moment, present_at},
 };
 
 /// How often a closure is run before [`Unfinished::Contended`].
@@ -112,7 +112,7 @@ impl<C: Runtime> Client<C> {
             let value = body(transaction.clone()).await.map_err(Unfinished::Abandoned)?;
             let id = self.cluster.random().to_be_bytes();
             let timestamp = match transaction.finish(&id).map_err(Unfinished::Failed)? {
-                Some(commit) => self.conclude(commit).await?,
+                Some(commit) => conclude(self, commit).await?,
                 None => Some(transaction.snapshot().await.map_err(Unfinished::Failed)?),
             };
             if let Some(timestamp) = timestamp {
@@ -129,17 +129,20 @@ impl<C: Runtime> Client<C> {
     pub fn begin(&self) -> Transaction<C> {
         Transaction { client: self.clone(), shared: Arc::default() }
     }
+}
 
-    /// Returns the commit's timestamp, or `None` after a conflict.
-    async fn conclude<E>(&self, commit: Commit) -> Result<Option<Timestamp>, Unfinished<E>> {
-        match self.commit(&commit).await {
-            Ok(Ending::Committed(timestamp)) => Ok(Some(timestamp)),
-            Ok(Ending::Conflict) => Ok(None),
-            Ok(Ending::Declined(receipt)) => Err(Unfinished::Declined(receipt)),
-            Ok(Ending::Duplicate(timestamp)) => Err(Unfinished::Duplicate(timestamp)),
-            Err(Error::OutcomeUnknown | Error::Unintelligible) => Err(Unfinished::InDoubt(commit)),
-            Err(error) => Err(Unfinished::Failed(error)),
-        }
+/// Returns the commit's timestamp, or `None` after a conflict.
+async fn conclude<E, C: Runtime>(
+    client: &Client<C>,
+    commit: Commit,
+) -> Result<Option<Timestamp>, Unfinished<E>> {
+    match client.commit(&commit).await {
+        Ok(Ending::Committed(timestamp)) => Ok(Some(timestamp)),
+        Ok(Ending::Conflict) => Ok(None),
+        Ok(Ending::Declined(receipt)) => Err(Unfinished::Declined(receipt)),
+        Ok(Ending::Duplicate(timestamp)) => Err(Unfinished::Duplicate(timestamp)),
+        Err(Error::OutcomeUnknown | Error::Unintelligible) => Err(Unfinished::InDoubt(commit)),
+        Err(error) => Err(Unfinished::Failed(error)),
     }
 }
 
@@ -237,7 +240,7 @@ impl<C: Cluster> Transaction<C> {
         let mut picked = self.shared.snapshot.lock().await;
         let snapshot = match *picked {
             Some(snapshot) => snapshot,
-            None => self.client.present_at(start_of(range)?).await?,
+            None => present_at(&self.client, start_of(range)?).await?,
         };
         self.pick(&mut picked, snapshot);
         Ok(snapshot)

@@ -228,8 +228,6 @@ fn no_type_has_too_many_methods() {
             *methods.entry((src.to_owned(), name)).or_default() += lines.filter(is_method).count();
         }
     }
-    // The client's methods are the database's whole interface, so it is exempt.
-    assert!(methods.remove(&(crates().join("io/client/src"), "Client {".into())).is_some());
     methods.retain(|_, count| *count > MAX_METHODS);
     assert!(methods.is_empty(), "{methods:#?}");
 }

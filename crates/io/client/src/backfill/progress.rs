@@ -10,7 +10,7 @@ use tally_ledger::{
 use tally_types::{Contents, DataRequest, Position, Response, Timestamp, When};
 
 use super::Backfill;
-use crate::{Client, Cluster, Via};
+use crate::{Client, Cluster, Via, restore::peek_contents};
 
 /// The row of progress.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,34 +42,33 @@ pub struct Migration {
 impl<C: Cluster> Client<C> {
     /// The migration of the books, if it has begun and is unfinished.
     pub async fn migration(&self, via: Via) -> Result<Option<Migration>, Error> {
-        let Some(stored) = self.read_backfill(When::Now, via).await? else { return Ok(None) };
+        let Some(stored) = read_backfill(self, When::Now, via).await? else { return Ok(None) };
         let records = if let Progress::UnderWay(it) = &stored.progress { it.records } else { 0 };
         Ok(stored.next().map(|next| Migration { next, records }))
     }
+}
 
-    async fn read_backfill(&self, when: When, via: Via) -> Result<Option<Stored>, Error> {
-        let response = self.cluster.call(Progress::request(when), via).await?;
-        let Response::Row { head, .. } = &response else { return Err(Error::Unintelligible) };
-        let written = head.written;
-        let Some(progress) = Progress::from_response(response)? else { return Ok(None) };
-        Ok(Some(self.judge_backfill(progress, written, via).await?))
-    }
+async fn read_backfill<C: Cluster>(
+    client: &Client<C>,
+    when: When,
+    via: Via,
+) -> Result<Option<Stored>, Error> {
+    let response = client.cluster.call(Progress::request(when), via).await?;
+    let Response::Row { head, .. } = &response else { return Err(Error::Unintelligible) };
+    let written = head.written;
+    let Some(progress) = Progress::from_response(response)? else { return Ok(None) };
+    Ok(Some(judge_backfill(client, progress, written, via).await?))
+}
 
-    async fn judge_backfill(
-        &self,
-        progress: Progress,
-        written: Timestamp,
-        via: Via,
-    ) -> Result<Stored, Error> {
-        let history = self.history_from(Position::of(keys::backfill()), via).await?;
-        let began_here = history.is_final() && history.gaps.is_empty();
-        Ok(Stored {
-            is_true: progress.is_true_of(&history, written),
-            began_here,
-            progress,
-            written,
-        })
-    }
+async fn judge_backfill<C: Cluster>(
+    client: &Client<C>,
+    progress: Progress,
+    written: Timestamp,
+    via: Via,
+) -> Result<Stored, Error> {
+    let history = client.history_from(Position::of(keys::backfill()), via).await?;
+    let began_here = history.is_final() && history.gaps.is_empty();
+    Ok(Stored { is_true: progress.is_true_of(&history, written), began_here, progress, written })
 }
 
 impl Backfill {
@@ -77,12 +76,11 @@ impl Backfill {
     pub(super) async fn read_progress(&self) -> Result<Option<Stored>, Error> {
         let client = &self.0.client;
         // What is done stays so, and a stale read needs no majority of the row's range.
-        let stored = match client
-            .read_backfill(When::Within(Duration::MAX), Via::RouteBriefly)
+        let stored = match read_backfill(client, When::Within(Duration::MAX), Via::RouteBriefly)
             .await
         {
             Ok(Some(stored)) if stored.next().is_none() || self.are_newer(&stored) => Some(stored),
-            _ => client.read_backfill(When::Now, Via::Route).await?,
+            _ => read_backfill(client, When::Now, Via::Route).await?,
         };
         Ok(stored.inspect(|stored| self.note(stored)))
     }
@@ -96,7 +94,7 @@ impl Backfill {
         let client = &self.0.client;
         match client.call(new.replacing(old)).await? {
             Response::Written { timestamp, refusal: None } => {
-                self.note(&client.judge_backfill(new.clone(), timestamp, Via::Route).await?);
+                self.note(&judge_backfill(client, new.clone(), timestamp, Via::Route).await?);
                 Ok(true)
             }
             Response::Written { .. } => self.read_progress().await.map(|_| false),
@@ -116,7 +114,7 @@ impl Backfill {
             && self.are_newer(&stored)
         {
             // That may have been a stale read.
-            let latest = self.0.client.read_backfill(When::Now, Via::Route).await?;
+            let latest = read_backfill(&self.0.client, When::Now, Via::Route).await?;
             let Some(latest) = latest.filter(|it| it.next().is_some()) else { break };
             if self.store(&Progress::Unneeded, Some(&latest.progress)).await? {
                 break;
@@ -144,7 +142,7 @@ impl Backfill {
     ) -> Result<Option<Scanning>, Error> {
         let client = &self.0.client;
         if stored.is_none() {
-            let ranges = client.peek_contents().await?;
+            let ranges = peek_contents(client).await?;
             if ranges.iter().all(|it| *it == Contents::Blank)
                 || ranges.iter().any(|it| it.is_shut())
             {

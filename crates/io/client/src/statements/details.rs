@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use tally_ledger::{AccountId, Entry, Error, Leg, Statement, Transfer};
 
-use crate::{Client, Cluster};
+use crate::{Client, Cluster, cluster::if_shown};
 
 /// A page with details ends once its transfers take this much memory.
 const MAX_DETAIL_BYTES: usize = 1 << 20;
@@ -24,7 +24,7 @@ impl<C: Cluster> Client<C> {
             |a: &Entry, b: &Entry| (a.timestamp, a.payer, &a.id) == (b.timestamp, b.payer, &b.id);
         let listed = std::mem::take(&mut page.entries);
         let runs = Vec::from_iter(listed.chunk_by(is_of_one_transfer));
-        let lookups = (0..runs.len()).map(|i| self.transfer_of(&runs[i][0]));
+        let lookups = (0..runs.len()).map(|i| transfer_of(self, &runs[i][0]));
         let (mut lookups, mut bytes) = (stream::iter(lookups).buffered(DETAIL_WINDOW), 0);
         for run in &runs {
             let is_tied = page.entries.last().is_some_and(|it| it.timestamp == run[0].timestamp);
@@ -51,12 +51,15 @@ impl<C: Cluster> Client<C> {
         }
         Ok(page)
     }
+}
 
-    async fn transfer_of(&self, entry: &Entry) -> Result<Option<Transfer>, Error> {
-        let lookup = async {
-            let found = self.find_transfer(entry.payer, &entry.id).await?;
-            Ok(Some(found.ok_or(Error::Unintelligible)?.0))
-        };
-        self.if_shown(entry.payer, lookup).await
-    }
+async fn transfer_of<C: Cluster>(
+    client: &Client<C>,
+    entry: &Entry,
+) -> Result<Option<Transfer>, Error> {
+    let lookup = async {
+        let found = client.find_transfer(entry.payer, &entry.id).await?;
+        Ok(Some(found.ok_or(Error::Unintelligible)?.0))
+    };
+    if_shown(client, entry.payer, lookup).await
 }

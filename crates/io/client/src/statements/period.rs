@@ -12,8 +12,10 @@ use tally_types::{Head, RangeRequest, Response, Timestamp};
 use super::{Book, row_of};
 use crate::{
     Client, Cluster, Via,
-    dates::DatedBook,
-    moments::{CheckedWhen, Moment},
+    dates::{DatedBook, dated_balance, dated_book},
+    history::cursor_of,
+    moments::{CheckedWhen, Moment, check_moment_near},
+    reservations::total_at,
 };
 
 /// A `through` that is further ahead than this, such as the end of this month, means the present. A
@@ -50,13 +52,13 @@ impl<C: Cluster> Client<C> {
             let problem = "must not be before `effective_after`";
             return Err(Invalid::new("effective_through", problem).into());
         }
-        let after = self.check_bounds(account, after, through).await?;
+        let after = check_bounds(self, account, after, through).await?;
         let (end, head) = match (fixed, through) {
             (Some(end), _) if through.is_none_or(|through| through >= end.timestamp()) => self
                 .read_row(keys::account(account), end)
                 .await
                 .map_err(|it| it.blaming("cursor"))?,
-            (_, Some(through)) => self.read_through(account, through).await?,
+            (_, Some(through)) => read_through(self, account, through).await?,
             (_, None) => self.read_row(keys::account(account), CheckedWhen::NOW).await?,
         };
         let total = head.row.as_ref().map_or(0, |row| row.total);
@@ -71,7 +73,7 @@ impl<C: Cluster> Client<C> {
         let dated = match (effective_after, effective_through) {
             (None, None) => None,
             (after, through) => {
-                let book = self.dated_book(account, (after, through.unwrap_or(Day::LAST)), end);
+                let book = dated_book(self, account, (after, through.unwrap_or(Day::LAST)), end);
                 Some(Box::pin(book).await.map_err(Error::at_picked_timestamp)?)
             }
         };
@@ -87,8 +89,10 @@ impl<C: Cluster> Client<C> {
         entries: impl Future<Output = Result<EntryPage, Error>>,
     ) -> Result<Statement, Error> {
         let Period { account, after, end, cut, currency, .. } = *period;
-        let balances =
-            try_join(self.balance_in(period, end.or_earlier(after)), self.balance_in(period, end));
+        let balances = try_join(
+            balance_in(self, period, end.or_earlier(after)),
+            balance_in(self, period, end),
+        );
         let (EntryPage { entries, next }, (opening, closing)) =
             try_join(entries, balances).await.map_err(Error::at_picked_timestamp)?;
         let end = end.timestamp();
@@ -103,72 +107,76 @@ impl<C: Cluster> Client<C> {
         next: Option<Timestamp>,
         end: Timestamp,
     ) -> Result<Option<Cursor>, Error> {
-        let cursor = self.cursor_of(next, Listing::Entries, row_of(account)).await?;
+        let cursor = cursor_of(self, next, Listing::Entries, row_of(account)).await?;
         Ok(cursor.map(|cursor| cursor.ending_at(end)))
     }
+}
 
-    /// The balance that a period's statement shows at a moment.
-    async fn balance_in(&self, period: &Period, at: Moment) -> Result<i64, Error> {
-        match &period.dated {
-            Some(book) => Box::pin(self.dated_balance(book, at)).await,
-            None if at == period.end => Ok(period.total),
-            None if at.timestamp() == Timestamp::ZERO => Ok(0),
-            None => self.total_at(period.account, at).await,
+/// The balance that a period's statement shows at a moment.
+async fn balance_in<C: Cluster>(
+    client: &Client<C>,
+    period: &Period,
+    at: Moment,
+) -> Result<i64, Error> {
+    match &period.dated {
+        Some(book) => Box::pin(dated_balance(client, book, at)).await,
+        None if at == period.end => Ok(period.total),
+        None if at.timestamp() == Timestamp::ZERO => Ok(0),
+        None => total_at(client, period.account, at).await,
+    }
+}
+
+/// Checks a statement's bounds, and returns the lower one.
+async fn check_bounds<C: Cluster>(
+    client: &Client<C>,
+    id: AccountId,
+    after: Option<Timestamp>,
+    through: Option<Timestamp>,
+) -> Result<Timestamp, Error> {
+    if let Some(after) = after {
+        check_moment_near(client, row_of(id), "after", after).await?;
+    }
+    let after = after.unwrap_or_default();
+    if let Some(through) = through.filter(|through| *through < after) {
+        check_moment_near(client, row_of(id), "through", through).await?;
+        return Err(Invalid::new("through", "must not be before `after`").into());
+    }
+    Ok(after)
+}
+
+/// Reads an account at `through`, or now if that is in the far future.
+async fn read_through<C: Cluster>(
+    client: &Client<C>,
+    id: AccountId,
+    through: Timestamp,
+) -> Result<(Moment, Head), Error> {
+    let read_there = || async {
+        let read = |at: Moment| client.read_row(keys::account(id), at);
+        let read = client.read_at(row_of(id), Some(through), read).await;
+        read.map(|it| it.value).map_err(|error| error.blaming("through"))
+    };
+    let mut refusal = None;
+    if !seems_far_ahead(client, id, through).await {
+        match read_there().await {
+            Err(error) if is_far_ahead(&error) => refusal = Some(error),
+            read => return read,
         }
     }
-
-    /// Checks a statement's bounds, and returns the lower one.
-    async fn check_bounds(
-        &self,
-        id: AccountId,
-        after: Option<Timestamp>,
-        through: Option<Timestamp>,
-    ) -> Result<Timestamp, Error> {
-        if let Some(after) = after {
-            self.check_moment_near(row_of(id), "after", after).await?;
-        }
-        let after = after.unwrap_or_default();
-        if let Some(through) = through.filter(|through| *through < after) {
-            self.check_moment_near(row_of(id), "through", through).await?;
-            return Err(Invalid::new("through", "must not be before `after`").into());
-        }
-        Ok(after)
+    let (now, head) = client.read_row(keys::account(id), CheckedWhen::NOW).await?;
+    match refusal {
+        _ if through - now.timestamp() > FAR_FUTURE => Ok((now, head)),
+        Some(refusal) if through > now.timestamp() => Err(refusal),
+        // An outage can outlast the gap, so the present may lie beyond it by now.
+        _ => read_there().await,
     }
+}
 
-    /// Reads an account at `through`, or now if that is in the far future.
-    async fn read_through(
-        &self,
-        id: AccountId,
-        through: Timestamp,
-    ) -> Result<(Moment, Head), Error> {
-        let read_there = || async {
-            let read = |at: Moment| self.read_row(keys::account(id), at);
-            let read = self.read_at(row_of(id), Some(through), read).await;
-            read.map(|it| it.value).map_err(|error| error.blaming("through"))
-        };
-        let mut refusal = None;
-        if !self.seems_far_ahead(id, through).await {
-            match read_there().await {
-                Err(error) if is_far_ahead(&error) => refusal = Some(error),
-                read => return read,
-            }
-        }
-        let (now, head) = self.read_row(keys::account(id), CheckedWhen::NOW).await?;
-        match refusal {
-            _ if through - now.timestamp() > FAR_FUTURE => Ok((now, head)),
-            Some(refusal) if through > now.timestamp() => Err(refusal),
-            // An outage can outlast the gap, so the present may lie beyond it by now.
-            _ => read_there().await,
-        }
-    }
-
-    /// Whether `moment` is in the far future by the leaseholder's clock. Its refusal to read there is
-    /// slow to come, since it first has its peers confirm that clock.
-    async fn seems_far_ahead(&self, id: AccountId, moment: Timestamp) -> bool {
-        let request = RangeRequest::Clock(row_of(id));
-        let clock = self.cluster.call(request.into(), Via::RouteBriefly).await;
-        matches!(clock, Ok(Response::Clock(now)) if moment - now.latest > FAR_FUTURE)
-    }
+/// Whether `moment` is in the far future by the leaseholder's clock. Its refusal to read there is
+/// slow to come, since it first has its peers confirm that clock.
+async fn seems_far_ahead<C: Cluster>(client: &Client<C>, id: AccountId, moment: Timestamp) -> bool {
+    let request = RangeRequest::Clock(row_of(id));
+    let clock = client.cluster.call(request.into(), Via::RouteBriefly).await;
+    matches!(clock, Ok(Response::Clock(now)) if moment - now.latest > FAR_FUTURE)
 }
 
 /// Whether a read may have been refused for lying too far in the future. A node cannot be sure of
