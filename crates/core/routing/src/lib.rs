@@ -46,7 +46,7 @@
 //! added. Given [`Relays`], a request's first copy goes to the range's replica in the caller's own
 //! zone. That *relay* passes the call on in a frame that it was sending anyway, so a caller talks to
 //! one zone only. If anything goes wrong, the next copy goes directly, and the router avoids that
-//! relay for a while.
+//! relay for a while. A refusal that can only be the leaseholder's is final, as if it had come directly.
 //!
 //! Among thousands of clients and ranges, a client seldom uses a route twice. So a client need not
 //! learn a route before it calls: a request with no route goes through any node nearby. The cache

@@ -108,8 +108,13 @@ pub fn count_through<T>(
     key: &[u8],
     at: Timestamp,
 ) -> usize {
-    let wanted = rank(key);
-    let below = ranks.partition_point(|rank| *rank < wanted);
+    let (wanted, high) = (rank(key), |rank: u128| (rank >> 64) as u64);
+    // A search by 64 bits compiles without branches, and one by 128 does not.
+    let mut below = ranks.partition_point(|rank| high(*rank) < high(wanted));
+    if ranks.get(below).is_none_or(|rank| high(*rank) != high(wanted)) {
+        return below;
+    }
+    below += ranks[below..].partition_point(|rank| *rank < wanted);
     if ranks.get(below) != Some(&wanted) {
         return below;
     }
@@ -167,5 +172,23 @@ impl Span {
     pub fn within(&self, other: &Span) -> Option<Span> {
         let (start, end) = ((&self.start).max(&other.start), (&self.end).min(&other.end));
         (start < end).then(|| Span { start: start.clone(), end: end.clone() })
+    }
+}
+
+#[test]
+fn positions_are_counted_exactly_however_many_bytes_their_keys_share() {
+    let keys =
+        (0..20).flat_map(|shared| [0, 1, 9].map(|last| Key::concat(&[&vec![1; shared], &[last]])));
+    let moments =
+        |key: Key| [Timestamp::MAX, Timestamp(5)].map(|at| Position { key: key.clone(), at });
+    let mut all = Vec::from_iter(keys.flat_map(moments));
+    all.sort();
+    for step in [1, 5, 7] {
+        let items = Vec::from_iter(all.iter().step_by(step).cloned());
+        let ranks = Vec::from_iter(items.iter().map(|it| it.key.rank()));
+        for wanted in &all {
+            let count = count_through(&items, &ranks, |it| it, &wanted.key, wanted.at);
+            assert_eq!(count, items.iter().filter(|it| *it <= wanted).count(), "{wanted:?}");
+        }
     }
 }

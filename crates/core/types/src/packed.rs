@@ -30,13 +30,19 @@ impl PackedReply<'_> {
         Self { id, ..self }
     }
 
-    /// Decodes it.
+    /// Decodes it, and adds it to `replies`.
     #[inline]
-    pub fn unpack(self) -> Result<Reply, Malformed> {
+    fn unpack_into(self, replies: &mut Vec<Reply>) -> Result<(), Malformed> {
         let mut rest = self.result;
-        if let Some(response) = wire::take_usual_success(&mut rest).filter(|_| rest.is_empty()) {
-            return Ok(Reply { id: self.id, result: Ok(response) });
+        if wire::take_usual_success(self.id, &mut rest, replies) {
+            return wire::decode(rest);
         }
+        replies.push(self.unpack()?);
+        Ok(())
+    }
+
+    /// Decodes it.
+    pub fn unpack(self) -> Result<Reply, Malformed> {
         Ok(Reply { id: self.id, result: wire::decode(self.result)? })
     }
 }
@@ -189,7 +195,7 @@ impl ReplyBatch {
     pub fn unpack(mut self) -> Result<Vec<Reply>, Malformed> {
         let mut replies = Vec::with_capacity(self.packed.iter().count() + self.others.len());
         for reply in self.packed.iter() {
-            replies.push(reply.unpack()?);
+            reply.unpack_into(&mut replies)?;
         }
         replies.append(&mut self.others);
         Ok(replies)

@@ -101,7 +101,7 @@ pub struct PackedCalls {
 
 impl PackedCalls {
     /// A list that follows another begins with no more room than this.
-    const MAX_ROOM: usize = 64 << 10;
+    const MAX_ROOM: usize = 16 << 10;
 
     /// How many calls it has.
     pub fn count(&self) -> usize {
@@ -179,9 +179,8 @@ impl PackedCalls {
         // A count is not believed before its calls have come.
         let (mut calls, mut rest) = (Vec::with_capacity(self.count.min(1024)), &self.bytes[..]);
         for _ in 0..self.count {
-            match wire::take_usual_call(&mut rest) {
-                Some(call) => calls.push(call),
-                None => calls.push(wire::take(&mut rest)?),
+            if !wire::take_usual_call(&mut rest, &mut calls) {
+                calls.push(wire::take(&mut rest)?);
             }
         }
         wire::decode::<()>(rest).map(|()| calls)

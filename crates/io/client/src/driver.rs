@@ -259,9 +259,9 @@ impl<T: Transport> Driver<T> {
         while let Some(&Queued { tag, .. }) = rest.as_slice().first() {
             self.rouse(now, tag);
             let router = &mut self.slots.get_mut(&tag).expect("it was just roused").router;
-            while rest.as_slice().first().is_some_and(|next| next.tag == tag) {
-                let (queued, request) =
-                    rest.next().zip(requests.next()).expect("they come in pairs");
+            let count = rest.as_slice().iter().take_while(|next| next.tag == tag).count();
+            for queued in rest.by_ref().take(count) {
+                let request = requests.next().expect("they come in pairs");
                 let deadline = queued.deadline(now);
                 if let Some((node, id, forward)) =
                     router.submit_packed(now, request, deadline, queued.unfinished)

@@ -4,8 +4,6 @@
 //! then on it is one item: the relay numbers it, a frame carries it, and the peer takes it at most once.
 //! A call is known to that peer by its parcel's number and its place there, and by no id of its caller's.
 
-use std::iter;
-
 use serde::{Deserialize, Serialize};
 use tally_txn::Origin;
 use tally_types::{Call, CallId, DataRequest, NodeId, Request, wire};
@@ -30,13 +28,17 @@ pub(crate) struct Parcel {
 impl Parcel {
     /// Its calls, with the ids by which the relay knows them. It ends at one that does not decode,
     /// as if the rest had been lost.
-    pub fn calls(&self) -> impl Iterator<Item = Call> {
-        let (mut rest, mut places) = (&self.calls[..], 0..=u8::MAX);
-        iter::from_fn(move || {
-            let place = places.next().filter(|_| !rest.is_empty())?;
-            let call = wire::take_usual_call(&mut rest).or_else(|| wire::take(&mut rest).ok())?;
-            Some(Call { id: CallId::relayed(self.number, place, call.id), ..call })
-        })
+    pub fn calls(&self) -> Vec<Call> {
+        let (mut rest, mut calls) = (&self.calls[..], Vec::with_capacity(USUAL_CALLS));
+        for place in 0..=u8::MAX {
+            if !wire::take_usual_call(&mut rest, &mut calls) {
+                let Ok(call) = wire::take(&mut rest) else { break };
+                calls.push(call);
+            }
+            let Call { id, .. } = &mut calls[usize::from(place)];
+            *id = CallId::relayed(self.number, place, *id);
+        }
+        calls
     }
 }
 
@@ -135,8 +137,8 @@ mod tests {
         let whole = packed(&Vec::from_iter((0..3).map(read))).remove(0).parcel;
         for end in 0..whole.calls.len() {
             let short = Parcel { number: 0, calls: whole.calls[..end].to_vec() };
-            assert!(short.calls().eq(whole.calls().take(3 * end / whole.calls.len())));
+            assert!(short.calls() == whole.calls()[..3 * end / whole.calls.len()]);
         }
-        assert_eq!(Parcel { number: 0, calls: whole.calls.repeat(100) }.calls().count(), MAX_CALLS);
+        assert_eq!(Parcel { number: 0, calls: whole.calls.repeat(100) }.calls().len(), MAX_CALLS);
     }
 }

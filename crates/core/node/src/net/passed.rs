@@ -110,7 +110,7 @@ mod tests {
             packer.add(PEER, sender, &Call::new(id, Request::Ping));
         }
         let parcel = passed.add(Uptime::ZERO, packer.take().next().unwrap());
-        parcel.calls().map(|call| call.id).collect()
+        parcel.calls().iter().map(|call| call.id).collect()
     }
 
     #[test]

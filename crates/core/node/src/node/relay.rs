@@ -262,7 +262,7 @@ impl Node {
         }
         reached("sorted parcel taken apart");
         self.relay.is_plan_due = true;
-        for (call, sender) in open.parcel.calls().zip(open.senders) {
+        for (call, sender) in open.parcel.calls().into_iter().zip(open.senders) {
             let Sender { origin, id, guess } = sender.expect("clients send no decisions");
             let caller = Caller { id, ..Caller::of(origin, &call) };
             self.pass_on(caller, call.request, guess);

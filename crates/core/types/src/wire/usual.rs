@@ -5,7 +5,7 @@
 //! This builds it in one. Anything else, and anything malformed, is left to the derived code, which
 //! defines the encoding. The tests hold the two to the same bytes and the same errors.
 
-use std::sync::Arc;
+use std::{iter, sync::Arc};
 
 use super::{Malformed, append, take};
 use crate::{
@@ -105,28 +105,19 @@ pub(crate) fn append_id(id: CallId, bytes: &mut Vec<u8>) {
     Writer(bytes).number(id.0);
 }
 
-/// As [`take`], if the call is a strong read or a small commit of additions. Otherwise it takes nothing.
+/// Adds the value that `make` gives to a list. The room is found first, so that the value is built where it will lie. One
+/// that is built elsewhere is copied straight after it was written, which takes longer than decoding it.
 #[inline(always)]
-pub fn take_usual_call(bytes: &mut &[u8]) -> Option<Call> {
+fn push_with<T>(list: &mut Vec<T>, make: impl FnOnce() -> T) {
+    list.extend(iter::once_with(make));
+}
+
+/// As [`take`], if the call is a strong read or a small commit of additions. It adds that call to `calls`, and returns
+/// true. Otherwise it takes nothing.
+#[inline(always)]
+pub fn take_usual_call(bytes: &mut &[u8], calls: &mut Vec<Call>) -> bool {
     let mut reader = Reader(bytes);
-    let id = CallId(reader.number()?);
-    let request = if reader.skip(READ) {
-        let key = reader.string()?;
-        reader.expect(NOW)?;
-        DataRequest::Read { key, when: When::Now }
-    } else {
-        reader.expect(COMMIT)?;
-        DataRequest::Commit(reader.transaction()?)
-    };
-    let forward = if reader.skip(FORWARD_NO) {
-        Forward::No
-    } else {
-        reader.expect(FORWARD_TRY)?;
-        Forward::Try(NodeId(reader.narrow()?))
-    };
-    let waited_millis = reader.narrow()?;
-    *bytes = reader.0;
-    Some(Call { id, request: request.into(), forward, waited_millis })
+    reader.call(calls).map(|()| *bytes = reader.0).is_some()
 }
 
 /// As [`decode`](super::decode) of a list of replies.
@@ -137,10 +128,9 @@ pub fn decode_replies(mut bytes: &[u8]) -> Result<Vec<Reply>, Malformed> {
     for _ in 0..count {
         let mut reader = Reader(bytes);
         if let Some(id) = reader.number().map(CallId)
-            && let Some(response) = take_usual_success(&mut reader.0)
+            && take_usual_success(id, &mut reader.0, &mut replies)
         {
             bytes = reader.0;
-            replies.push(Reply { id, result: Ok(response) });
         } else {
             replies.push(take(&mut bytes)?);
         }
@@ -148,26 +138,23 @@ pub fn decode_replies(mut bytes: &[u8]) -> Result<Vec<Reply>, Malformed> {
     super::decode::<()>(bytes).map(|()| replies)
 }
 
-/// As [`take`] of a reply's result, if that is a plain row or the record of a commit. Otherwise it takes nothing.
+/// As [`take`] of a reply's result, if that is a plain row or the record of a commit. It adds the reply to `replies`, and
+/// returns true. Otherwise it takes nothing.
 #[inline(always)]
-pub(crate) fn take_usual_success(bytes: &mut &[u8]) -> Option<Response> {
+pub(crate) fn take_usual_success(id: CallId, bytes: &mut &[u8], replies: &mut Vec<Reply>) -> bool {
     let mut reader = Reader(bytes);
-    let response = if reader.skip(OK_ROW) {
-        let (at, written) = (reader.timestamp()?, reader.timestamp()?);
-        reader.expect(SOME)?;
-        // The minimum of a row that has reservations is too wide to be read here.
-        let row = Row::new(reader.string()?, reader.signed()?, reader.signed()?);
-        Response::Row { at, head: Head { written, row: Some(row) } }
-    } else {
-        reader.expect(OK_SOME_RECORD)?;
-        let timestamp = reader.timestamp()?;
-        let attempt = Attempt { began: reader.timestamp()?, incarnation: reader.narrow()? };
-        reader.expect(COMMITTED)?;
-        let (outcome, memo) = (Outcome::Committed, reader.string()?);
-        Response::Record(Some(Record { timestamp, attempt, outcome, memo }))
-    };
-    *bytes = reader.0;
-    Some(response)
+    reader.success(id, replies).map(|()| *bytes = reader.0).is_some()
+}
+
+/// A string that has been found, and not yet copied: the bytes from its first on, and its length.
+#[derive(Clone, Copy)]
+struct Found<'a>(&'a [u8], usize);
+
+impl Found<'_> {
+    #[inline(always)]
+    fn copy<const N: usize>(self) -> SmallBytes<N> {
+        SmallBytes::from_front(self.0, self.1)
+    }
 }
 
 struct Writer<'a>(&'a mut Vec<u8>);
@@ -213,7 +200,7 @@ impl Writer<'_> {
 /// After one of its methods has returned `None`, it is of no more use.
 struct Reader<'a>(&'a [u8]);
 
-impl Reader<'_> {
+impl<'a> Reader<'a> {
     /// Moves past these bytes, if they come next.
     #[inline(always)]
     fn skip<const N: usize>(&mut self, tags: [u8; N]) -> bool {
@@ -274,11 +261,47 @@ impl Reader<'_> {
 
     /// A string of fewer than 128 bytes.
     #[inline(always)]
-    fn string<const N: usize>(&mut self) -> Option<SmallBytes<N>> {
+    fn string(&mut self) -> Option<Found<'a>> {
         let length = self.byte().filter(|length| *length < 0x80)? as usize;
-        let (all, rest) = (self.0, self.0.get(length..)?);
-        self.0 = rest;
-        Some(SmallBytes::from_front(all, length))
+        let all = self.0;
+        self.0 = all.get(length..)?;
+        Some(Found(all, length))
+    }
+
+    #[inline(always)]
+    fn call(&mut self, calls: &mut Vec<Call>) -> Option<()> {
+        let id = CallId(self.number()?);
+        if self.skip(READ) {
+            let key = self.string()?;
+            self.expect(NOW)?;
+            let (forward, waited_millis) = self.end_of_call()?;
+            push_with(calls, || {
+                let request = Request::Data(DataRequest::Read { key: key.copy(), when: When::Now });
+                Call { id, request, forward, waited_millis }
+            });
+        } else {
+            self.expect(COMMIT)?;
+            let request = DataRequest::Commit(self.transaction()?);
+            let (forward, waited_millis) = self.end_of_call()?;
+            push_with(calls, || Call {
+                id,
+                request: Request::Data(request),
+                forward,
+                waited_millis,
+            });
+        }
+        Some(())
+    }
+
+    #[inline(always)]
+    fn end_of_call(&mut self) -> Option<(Forward, u16)> {
+        let forward = if self.skip(FORWARD_NO) {
+            Forward::No
+        } else {
+            self.expect(FORWARD_TRY)?;
+            Forward::Try(NodeId(self.narrow()?))
+        };
+        Some((forward, self.narrow()?))
     }
 
     fn transaction(&mut self) -> Option<Arc<Transaction>> {
@@ -288,12 +311,43 @@ impl Reader<'_> {
         for _ in 0..count {
             let key = self.string()?;
             self.expect(EXPECT_VALUE)?;
-            let expect = Expect::Value(self.string()?);
+            let value = self.string()?;
             self.expect(ADD)?;
-            ops.push(Op { key, expect, action: Action::Add(self.signed()?) });
+            let delta = self.signed()?;
+            push_with(&mut ops, || Op {
+                key: key.copy(),
+                expect: Expect::Value(value.copy()),
+                action: Action::Add(delta),
+            });
         }
         self.expect(NONE)?;
-        Some(Arc::new(Transaction { id, memo, ops, scanned: None }))
+        Some(Arc::new(Transaction { id: id.copy(), memo: memo.copy(), ops, scanned: None }))
+    }
+
+    #[inline(always)]
+    fn success(&mut self, id: CallId, replies: &mut Vec<Reply>) -> Option<()> {
+        if self.skip(OK_ROW) {
+            let (at, written) = (self.timestamp()?, self.timestamp()?);
+            self.expect(SOME)?;
+            // The minimum of a row that has reservations is too wide to be read here.
+            let (value, total, minimum) = (self.string()?, self.signed()?, self.signed()?);
+            push_with(replies, || {
+                let row = Some(Row::new(value.copy(), total, minimum));
+                Reply { id, result: Ok(Response::Row { at, head: Head { written, row } }) }
+            });
+        } else {
+            self.expect(OK_SOME_RECORD)?;
+            let timestamp = self.timestamp()?;
+            let attempt = Attempt { began: self.timestamp()?, incarnation: self.narrow()? };
+            self.expect(COMMITTED)?;
+            let memo = self.string()?;
+            push_with(replies, || {
+                let record =
+                    Record { timestamp, attempt, outcome: Outcome::Committed, memo: memo.copy() };
+                Reply { id, result: Ok(Response::Record(Some(record))) }
+            });
+        }
+        Some(())
     }
 }
 
@@ -326,6 +380,12 @@ mod tests {
             Call { forward: Forward::Try(guess), ..Call::new(id, read.into()) },
             Call { waited_millis: number as u16, ..commit },
         ]
+    }
+
+    fn usual_call(bytes: &mut &[u8]) -> Option<Call> {
+        let mut calls = Vec::new();
+        assert_eq!(usize::from(take_usual_call(bytes, &mut calls)), calls.len());
+        calls.pop()
     }
 
     fn usual_responses(number: u64) -> [Response; 2] {
@@ -361,7 +421,7 @@ mod tests {
             append_call(call.id, &call, &mut bytes);
             assert_eq!(bytes, encode(&call));
             let expected = Some(call).filter(|call| !others.contains(call));
-            assert_eq!(take_usual_call(&mut &bytes[..]), expected);
+            assert_eq!(usual_call(&mut &bytes[..]), expected);
         }
     }
 
@@ -369,7 +429,7 @@ mod tests {
     fn whatever_is_read_as_a_usual_call_is_what_the_derived_code_reads() {
         for bytes in numbers().flat_map(usual_calls).flat_map(|call| variations(&encode(&call))) {
             let (mut rest, mut derived_rest) = (&bytes[..], &bytes[..]);
-            if let Some(call) = take_usual_call(&mut rest) {
+            if let Some(call) = usual_call(&mut rest) {
                 assert_eq!(take(&mut derived_rest).ok(), Some(call), "{bytes:?}");
             }
             assert_eq!(rest, derived_rest, "{bytes:?}");
@@ -390,7 +450,9 @@ mod tests {
             append_success(&response, &mut bytes);
             assert_eq!(bytes, encode(&Ok::<_, Rejection>(&response)));
             let expected = Some(response).filter(|response| !reserving.contains(response));
-            assert_eq!(take_usual_success(&mut &bytes[..]), expected);
+            let (id, mut replies) = (CallId(1), Vec::new());
+            assert_eq!(take_usual_success(id, &mut &bytes[..], &mut replies), expected.is_some());
+            assert_eq!(replies, Vec::from_iter(expected.map(|it| Reply { id, result: Ok(it) })));
         }
     }
 

@@ -80,6 +80,16 @@ async fn a_full_pool_refuses_at_once_and_a_silent_cluster_by_the_deadline() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_second_task_has_its_own_transport_and_shares_the_pools_limit() {
+    let (client, nodes, wire) = warm(1).await;
+    let other = client.on_new_task(|inbox| Direct(nodes, inbox, Arc::default()));
+    wire.lock().cut = true;
+    let results = tokio::join!(biased; server_of(&client, 1), server_of(&other, 1));
+    assert_eq!(results, (Err(Error::Unavailable), Err(Error::Overloaded)));
+    assert_eq!(server_of(&other, 1).await, Ok(1));
+}
+
+#[tokio::test(start_paused = true)]
 async fn five_thousand_stale_caches_refresh_with_one_redirect_each_and_then_fall_silent() {
     let (first, nodes, wire) = warm(10_000).await;
     let clients: Vec<_> = (0..5000).map(|_| first.sibling()).collect();

@@ -245,9 +245,8 @@ fn admit(
     let (mut admitted, mut refused) = (Vec::with_capacity(count), Vec::new());
     for _ in 0..count {
         // A call is checked where it will lie, which spares copying it.
-        match wire::take_usual_call(bytes) {
-            Some(call) => admitted.push(call),
-            None => admitted.push(take_call(bytes, &guard.caller)?),
+        if !wire::take_usual_call(bytes, &mut admitted) {
+            admitted.push(take_call(bytes, &guard.caller)?);
         }
         let call = admitted.last_mut().expect("it was just added");
         if let Err(rejection) = guard.permit(&call.request) {
