@@ -325,7 +325,7 @@ impl Node {
             self.work(spare_until);
         }
         if now.uptime >= self.engine.due_at(self.host.out.engine.is_hurried()) {
-            let is_due = self.engine.due_ranges(now.uptime);
+            let is_due = self.engine.due_ranges(self.replicas.len(), now.uptime);
             self.engine.cut_applied(is_due, &mut self.replicas, &mut self.host);
         }
         self.end_turn(now, is_tick)

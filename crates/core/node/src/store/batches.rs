@@ -16,9 +16,13 @@ use crate::{
     replicas::table::ReplicaTable,
 };
 
-/// A range's applied entries go to the engine at least this often. Large batches cost it less, and
+/// A range's applied entries go to the engine this often. Large batches cost it less, and
 /// most intents come and go between two of them without ever being written.
 const WRITE_EVERY: Duration = Duration::from_millis(100);
+/// Each time, a range's state is saved and its open locks are read again, however little it has applied. So a node with
+/// more ranges than this goes round them more slowly, but by at most this factor. Whatever waits for a range hurries it.
+const RANGES_PER_ROUND: usize = 160;
+const MAX_SLOWING: usize = 4;
 /// Ranges are spread by id over slots of this length, so that they do not all write at once.
 const WRITE_SLOT: Duration = Duration::from_millis(10);
 /// A batch can be this soon after the last, when a read or a new tenure is waiting.
@@ -218,10 +222,11 @@ impl EngineQueue {
         self.cut_at + every.max(Duration::from_secs_f64(self.state_bytes as f64 / STATE_RATE))
     }
 
-    /// Tells which ranges' write slots have come since the last batch.
-    pub fn due_ranges(&self, now: Uptime) -> impl Fn(RangeId) -> bool + use<> {
+    /// Tells which of a node's so many `ranges` have had their write slots since the last batch.
+    pub fn due_ranges(&self, ranges: usize, now: Uptime) -> impl Fn(RangeId) -> bool + use<> {
         let [last, slot] = [self.cut_at, now].map(|time| time.0 / WRITE_SLOT.as_nanos() as u64);
-        let slots = (WRITE_EVERY.as_nanos() / WRITE_SLOT.as_nanos()) as u64;
+        let slowing = (ranges / RANGES_PER_ROUND).clamp(1, MAX_SLOWING) as u64;
+        let slots = (WRITE_EVERY.as_nanos() / WRITE_SLOT.as_nanos()) as u64 * slowing;
         move |range| (last + range.0 % slots) / slots < (slot + range.0 % slots) / slots
     }
 
@@ -289,6 +294,21 @@ impl EngineQueue {
 mod tests {
     use super::*;
     use crate::admission::limits::{BACKLOG_STOPS_ENTRIES, BACKLOG_STOPS_LEASES};
+
+    #[test]
+    fn each_range_has_its_turn_at_the_engine_once_in_a_round_that_grows_with_their_number() {
+        for (ranges, turns) in [(64, 12), (319, 12), (320, 6), (640, 3), (6000, 3)] {
+            let (mut queue, mut counts) = (EngineQueue::default(), vec![0; ranges]);
+            for now in (1..=120).map(|slot| Uptime::ZERO + WRITE_SLOT * slot) {
+                let is_due = queue.due_ranges(ranges, now);
+                (0..)
+                    .zip(&mut counts)
+                    .for_each(|(id, count)| *count += u32::from(is_due(RangeId(id))));
+                queue.cut(Vec::new(), false, now);
+            }
+            assert_eq!(counts, vec![turns; ranges]);
+        }
+    }
 
     #[test]
     fn copies_of_locks_that_pile_up_are_a_backlog_but_one_copy_is_not() {

@@ -57,13 +57,18 @@ impl Group {
             self.release_once_synced(last, messages, host);
         }
 
-        let log = &self.node.raft.raft_log;
-        if self.handed_out >= log.committed.min(log.persisted) {
+        let is_only_redo = !self.is_leader() && self.last_urgent <= self.handed_out;
+        let log = &mut self.node.raft.raft_log;
+        let last = log.committed.min(log.persisted);
+        if self.handed_out >= last {
             return Vec::new();
         }
         log.store.prefetch_after(self.handed_out);
-        let entries = log.next_entries_since(self.handed_out, Some(MAX_APPLY_BYTES));
-        let entries = entries.unwrap_or_default();
+        // A follower would evict them next, so it needs no copies.
+        let moved =
+            is_only_redo.then(|| log.store.take_first(self.handed_out + 1..=last, MAX_APPLY_BYTES));
+        let copies = || log.next_entries_since(self.handed_out, Some(MAX_APPLY_BYTES));
+        let entries = moved.flatten().or_else(copies).unwrap_or_default();
         self.handed_out = entries.last().map_or(self.handed_out, |entry| entry.index);
         if self.log().is_unreadable() { Vec::new() } else { entries }
     }

@@ -1,7 +1,7 @@
 //! One range's part of the node's shared Raft log, as raft-rs's `Storage`: the log's bounds and
 //! terms, and a cache of its newest entries.
 
-use std::{cell::Cell, collections::VecDeque, mem, sync::Arc};
+use std::{cell::Cell, collections::VecDeque, mem, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use raft::{
@@ -27,7 +27,7 @@ pub(crate) struct RangeLog {
     range: RangeId,
     stored: StoredLog,
     members: ConfState,
-    /// A suffix of the log, with at least every entry that is not yet applied and was not found
+    /// A suffix of the log, with at least every entry that has not been handed out to be applied, and was not found
     /// on disk at the start.
     recent: VecDeque<Entry>,
     cached_bytes: u64,
@@ -245,6 +245,20 @@ impl RangeLog {
         {
             prefetch(&data[..data.len().min(PREFETCHED_BYTES)]);
         }
+    }
+
+    /// Takes these entries out of memory, if they are the first there, and memory has no more than `max_bytes`.
+    pub fn take_first(
+        &mut self,
+        indexes: RangeInclusive<u64>,
+        max_bytes: u64,
+    ) -> Option<Vec<Entry>> {
+        if self.recent.front()?.index != *indexes.start() || self.cached_bytes > max_bytes {
+            return None;
+        }
+        let entries = Vec::from_iter(self.recent.drain(..indexes.count()));
+        self.cached_bytes -= entries.iter().map(|entry| entry.data.len() as u64).sum::<u64>();
+        Some(entries)
     }
 
     /// Drops applied entries up to `index` from memory.

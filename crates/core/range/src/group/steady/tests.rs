@@ -4,14 +4,20 @@ use std::{sync::Arc, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tally_storage::{Log, LogPoint, MemoryLog, StoredLog};
-use tally_types::{NodeId, Timestamp, limits::Sizes};
+use tally_types::{NodeId, Timestamp, limits::Sizes, versioned};
 
 use crate::{
-    Host, Incarnation, RaftMessage, RangeState, ReplicaTrust, StoreId, group::Group,
+    Command, Host, Incarnation, RaftMessage, RangeState, ReplicaTrust, StoreId, group::Group,
     message::node_id,
 };
 
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+
+/// As much of a redo as a group looks at.
+fn redo() -> Vec<u8> {
+    let starts = (0..0x80u32).map(|variant| versioned::encode(&variant));
+    starts.into_iter().find(|start| Command::is_redo(start)).unwrap()
+}
 
 struct Member {
     group: Group,
@@ -85,7 +91,8 @@ impl Cluster {
                 }
             }
             10..40 if group.is_leader() => {
-                let data = rng.random::<[u8; 4]>().to_vec();
+                let start = if rng.random_bool(0.8) { redo() } else { Vec::new() };
+                let data = [&start[..], &rng.random::<[u8; 4]>()].concat();
                 match self.is_steady {
                     true => group.propose_entry(data),
                     false => group.node.propose(Vec::new(), data).unwrap(),
@@ -167,4 +174,60 @@ fn the_steady_path_does_what_raft_rs_would() {
         steady_messages > 5000 && applied > 1000 && terms > 100,
         "{steady_messages} {applied} {terms}"
     );
+}
+
+/// A group in which the first node leads, and all have applied its first entry. Nothing is under way.
+fn settled() -> Cluster {
+    let mut cluster = Cluster::new(true);
+    cluster.members[0].group.node.campaign().unwrap();
+    for round in 0..12 {
+        if round == 9 {
+            cluster.members[0].group.announce_commit();
+        }
+        cluster.advance();
+        cluster.members.iter_mut().for_each(Member::sync);
+        cluster.advance();
+        for (from, to, message) in std::mem::take(&mut cluster.in_flight) {
+            let Member { group, host, .. } = &mut cluster.members[usize::from(to.0) - 1];
+            group.step(message.unpack(from, to), host);
+        }
+    }
+    assert!(cluster.members.iter().all(|member| member.applied.len() == 1));
+    cluster
+}
+
+/// Has the first node propose, and gives the second its append, with no advance.
+fn append(cluster: &mut Cluster, data: Vec<u8>) -> &mut Member {
+    let [leader, follower, _] = &mut cluster.members[..] else { unreachable!() };
+    leader.group.propose_entry(data);
+    leader.group.advance(&mut leader.host);
+    let (_, mut append) = leader.host.out.messages.drain(..).find(|it| it.0 == NODES[1]).unwrap();
+    assert!(follower.group.receive_steady(NODES[0], &mut append, &mut follower.host));
+    follower
+}
+
+#[test]
+fn a_follower_needs_no_advance_for_a_little_redo_but_does_for_any_other_entry() {
+    let mut cluster = settled();
+    let waits = (0..20).take_while(|_| append(&mut cluster, redo()).group.can_wait());
+    assert_eq!(waits.count(), 15);
+
+    let mut cluster = settled();
+    assert!(!append(&mut cluster, Command::Pin.encode()).group.can_wait());
+    assert!(!append(&mut cluster, redo()).group.can_wait());
+}
+
+#[test]
+fn an_acknowledgement_waits_for_its_own_sync_and_goes_with_its_replica() {
+    let mut cluster = settled();
+    let first = append(&mut cluster, redo()).host.out.log.cut().number;
+    let Member { group, host, .. } = append(&mut cluster, redo());
+    assert!(host.out.messages.is_empty() && host.out.log.sync);
+    host.logged(first);
+    let sent = Vec::from_iter(host.out.messages.drain(..).map(|it| (it.0, it.1.previous().index)));
+    assert_eq!(sent, [(NODES[0], group.last_index() - 1)]);
+
+    host.withdraw_acknowledgements(group.range);
+    host.logged(first + 1);
+    assert!(host.out.messages.is_empty());
 }
