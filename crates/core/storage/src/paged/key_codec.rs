@@ -240,13 +240,22 @@ impl<'a> PackedKey<&'a [u8]> {
     }
 
     /// Spells the key out in `key`, and returns its rank.
-    #[inline]
+    #[inline(always)]
     pub fn unpack(self, key: &mut Vec<u8>) -> u128 {
         key.clear();
-        self.spell(|spelled| {
-            varint::put_bytes(key, spelled);
-            rank(spelled)
-        })
+        if self.shape.form() != RAW {
+            return self.unpack_named(key);
+        }
+        let stem = self.shape.stem_rank(self.owner);
+        key.extend_from_slice(&stem.to_be_bytes());
+        key.truncate(self.shape.key_bytes());
+        stem
+    }
+
+    #[inline(never)]
+    fn unpack_named(self, key: &mut Vec<u8>) -> u128 {
+        self.spell(|spelled| varint::put_bytes(key, spelled));
+        self.rank()
     }
 
     /// As [`is_collected`].
