@@ -195,3 +195,17 @@ fn sealed_runs_are_weighed_once() {
     let (Answer::Size(half), _) = books.ask(Query::Measure(span)) else { panic!() };
     assert!((40..60).contains(&(half.bytes * 100 / kept.bytes)), "{half:?} of {}", kept.bytes);
 }
+
+#[test]
+fn runs_are_merged_only_once_the_disk_has_room_for_that() {
+    let options = Options { large_run_bytes: u64::MAX >> 8, min_epoch_bytes: u64::MAX, ..OPTIONS };
+    let mut books = Books::after(1, options);
+    books.store.is_full.store(true, Relaxed);
+    (0..8).for_each(|_| books.go_on());
+    let (written, kept) = books.tables();
+    assert!(kept >= 9 && written == kept, "{written} tables, of which {kept} are kept");
+    books.store.is_full.store(false, Relaxed);
+    books.go_on();
+    assert!(books.tables().1 < kept);
+    books.audit();
+}

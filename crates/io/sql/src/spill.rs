@@ -15,11 +15,12 @@ use datafusion::{
     common::{Result, resources_err},
     execution::{
         TaskContext,
-        disk_manager::{DiskManagerBuilder, DiskManagerMode},
+        disk_manager::{DiskManager, DiskManagerBuilder, DiskManagerMode},
         memory_pool::{GreedyMemoryPool, MemoryLimit, MemoryPool, MemoryReservation},
         runtime_env::RuntimeEnvBuilder,
     },
 };
+use tally_system::reserve::is_no_space;
 
 use crate::Args;
 
@@ -32,6 +33,24 @@ const MAX_MERGED_RUNS: usize = 8;
 const SMALL_SHARE: usize = 128;
 
 pub fn runtime(args: &Args) -> io::Result<RuntimeEnvBuilder> {
+    let files = match files(args) {
+        // Queries that fit in memory can go on.
+        Err(error) if is_no_space(&error) => DiskManagerBuilder::default()
+            .with_mode(DiskManagerMode::Disabled)
+            .build()
+            .map_err(io::Error::other)?,
+        files => files?,
+    };
+    let files = checked::Files(Arc::new(files));
+    let disk = DiskManagerBuilder::default()
+        .with_temp_file_factory(Arc::new(files))
+        .with_max_spill_merge_fan_in(MAX_MERGED_RUNS);
+    let limit = args.memory_mib << 20;
+    let memory = Arc::new(Pool { limit, inner: GreedyMemoryPool::new(limit) });
+    Ok(RuntimeEnvBuilder::new().with_memory_pool(memory).with_disk_manager_builder(disk))
+}
+
+fn files(args: &Args) -> io::Result<DiskManager> {
     // A process that was killed leaves its files behind.
     if args.spill_dir.exists() {
         fs::remove_dir_all(&args.spill_dir)?;
@@ -40,16 +59,11 @@ pub fn runtime(args: &Args) -> io::Result<RuntimeEnvBuilder> {
     // The disk is the node's, which must not find it full.
     let space = rustix::fs::statvfs(&args.spill_dir)?;
     let max_bytes = (args.spill_mib << 20).min(space.f_bavail * space.f_frsize / 4);
-    let files = DiskManagerBuilder::default()
+    DiskManagerBuilder::default()
         .with_mode(DiskManagerMode::Directories(vec![args.spill_dir.clone()]))
-        .with_max_temp_directory_size(max_bytes);
-    let files = checked::Files(Arc::new(files.build().map_err(io::Error::other)?));
-    let disk = DiskManagerBuilder::default()
-        .with_temp_file_factory(Arc::new(files))
-        .with_max_spill_merge_fan_in(MAX_MERGED_RUNS);
-    let limit = args.memory_mib << 20;
-    let memory = Arc::new(Pool { limit, inner: GreedyMemoryPool::new(limit) });
-    Ok(RuntimeEnvBuilder::new().with_memory_pool(memory).with_disk_manager_builder(disk))
+        .with_max_temp_directory_size(max_bytes)
+        .build()
+        .map_err(io::Error::other)
 }
 
 /// `context`, but an operator that runs out of memory in it fails, and does not spill.

@@ -87,10 +87,10 @@ fn read(pid: u32) -> Option<(Reading, u64)> {
     Some((Reading { ticks: utime + stime, written_bytes }, resident_kib))
 }
 
-/// Files come and go meanwhile, so one that cannot be read counts for nothing.
+/// Files come and go meanwhile, so one that cannot be read counts for nothing. So does a node's reserve.
 fn size_of_files(dir: &Path) -> u64 {
     let sizes = fs::read_dir(dir).into_iter().flatten().flatten().filter_map(|entry| {
-        let metadata = entry.metadata().ok()?;
+        let metadata = entry.metadata().ok().filter(|_| entry.file_name() != "reserve")?;
         Some(if metadata.is_dir() { size_of_files(&entry.path()) } else { metadata.len() })
     });
     sizes.sum()

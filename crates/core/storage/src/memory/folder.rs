@@ -22,6 +22,7 @@ struct State {
     steps: Vec<Step>,
     fault: Option<Box<dyn FnMut(FileCall) -> bool + Send>>,
     written_bytes: usize,
+    is_full: bool,
 }
 
 /// A change, with what it has replaced.
@@ -65,6 +66,11 @@ impl MemoryFolder {
     /// From now on, fails each call for which `fails` says so.
     pub fn fail_when(&self, fails: impl FnMut(FileCall) -> bool + Send + 'static) {
         self.0.lock().fault = Some(Box::new(fails));
+    }
+
+    /// From now on it has no [room](Folder::room) to spare, though no call fails for that.
+    pub fn fill(&self) {
+        self.0.lock().is_full = true;
     }
 
     /// How much has been written to it, in all copies.
@@ -169,6 +175,10 @@ impl Folder for MemoryFolder {
             }
             state.steps.push(Step::Write(offset, length, replaced));
         })
+    }
+
+    fn room(&self) -> u64 {
+        if self.0.lock().is_full { 0 } else { u64::MAX }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
 };
 
 use bytes::Bytes;
@@ -19,6 +19,7 @@ pub struct CountingStore {
     manifest: Mutex<Option<Bytes>>,
     pub tables: Mutex<BTreeMap<u64, Vec<Bytes>>>,
     pub reads: AtomicUsize,
+    pub is_full: AtomicBool,
     /// A table and a block that cannot be read.
     pub damaged: Mutex<Option<(u64, u32)>>,
 }
@@ -52,5 +53,9 @@ impl BlockStore for CountingStore {
 
     fn manifest(&self) -> Result<Option<Bytes>> {
         Ok(self.manifest.lock().clone())
+    }
+
+    fn room(&self) -> u64 {
+        if self.is_full.load(Relaxed) { 0 } else { u64::MAX }
     }
 }

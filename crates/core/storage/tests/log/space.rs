@@ -103,3 +103,28 @@ fn the_room_that_a_lagging_range_took_is_given_back() {
     log_busy(&log, 2000, 3000, 2000);
     assert!(files_worth(&log) <= 66, "{}", files_worth(&log));
 }
+
+#[test]
+fn on_a_full_disk_small_batches_need_no_new_files_though_nothing_is_truncated() {
+    let options = LogOptions { max_file_bytes: 2 << 20, ..LogOptions::default() };
+    let (log, _) = SegmentedLog::open(MemoryFolder::default(), options, 7).unwrap();
+    (1..=200).for_each(|index| log_busy(&log, index, 60_000, u64::MAX));
+    log.folder().fill();
+    let names = || log.folder().tamper(|files| Vec::from_iter(files.keys().copied()));
+    let before = names();
+    (201..=5000).for_each(|index| log_busy(&log, index, 10, u64::MAX));
+    assert_eq!(names(), before);
+    let bytes = |index| if index <= 200 { 60_000 } else { 10 };
+    let all = log.read(BUSY, 1, 5001, usize::MAX).unwrap();
+    assert!(all.into_iter().eq((1..=5000).map(|index| entry(index, 1, bytes(index)))));
+}
+
+#[test]
+fn on_a_full_disk_it_gives_back_the_files_that_it_kept_for_reuse() {
+    let log = open(Files::new()).unwrap();
+    (1..=1000).for_each(|index| log_busy(&log, index, 1000, 1000));
+    assert!(files_worth(&log) > 30, "{}", files_worth(&log));
+    log.folder().fill();
+    (1001..=1100).for_each(|index| log_busy(&log, index, 1000, 10));
+    assert!(files_worth(&log) <= 5, "{}", files_worth(&log));
+}
