@@ -88,7 +88,7 @@ class Clients:
 
     def check_reads(self, when: str) -> None:
         if self.failed or not all(node.alive for node in self.gateways):
-            last_words = [node.log[-300:] for node in self.rig.all if not node.alive]
+            last_words = [node.log[-600:] for node in self.rig.all]
             broken(f"{when}, {len(self.failed)} reads failed: {self.failed[:2]}; {last_words}")
 
     def pay(self) -> tuple[int, Json]:
@@ -248,7 +248,7 @@ def stolen(rig: Rig) -> None:
             if not until(lambda: all(node.points.hit or not node.alive for node in rig.all), 120):
                 undecided(f"no {pattern}")
             clients.check_reads(f"after a failed {pattern}")
-    openings = sum(node.log.count("opening the engine again") for node in rig.all)
+    openings = sum(node.log.count("opened the engine again") for node in rig.all)
     rig.cut(rig.all)
     for node in rig.all:
         node.start()
@@ -296,7 +296,7 @@ def shared(rig: Rig) -> None:
         holds("a revocation, a freeze, a split, the feed, a backup and the archive went on")
 
 
-with Rig({"shared": 0, "gradual": 3, "stolen": 3}.get(PART, 5), mib=256, **SETTINGS) as rig:
+with Rig({"shared": 0, "gradual": 3, "stolen": 3}.get(PART, 5), mib=2048 if PART == "stolen" else 256, **SETTINGS) as rig:
     if rig.all:
         rig.found()
     parts = {"gradual": filled_by_itself, "stolen": stolen, "shared": shared}

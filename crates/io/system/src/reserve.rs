@@ -37,6 +37,8 @@ pub static RESERVE: Reserve = Reserve::new();
 /// How far a write may go into the reserve.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Need {
+    /// It may take none.
+    None,
     /// The node could do without it, so it leaves half.
     Optional,
     /// It can wait for room, so it leaves three eighths.
@@ -232,11 +234,12 @@ impl Volume {
     fn give(&self, bytes: u64, need: Need) -> io::Result<bool> {
         let held = self.held();
         let floor = match need {
+            Need::None => held,
             Need::Optional => self.reserve / 2,
             Need::Patient => self.reserve / 8 * 3,
             Need::Vital => 0,
         };
-        let left = held.saturating_sub(bytes).max(floor / BLOCK * BLOCK);
+        let left = held.saturating_sub(bytes).max(floor.next_multiple_of(BLOCK));
         if left < held {
             self.open()?.set_len(left)?;
         }
@@ -277,6 +280,7 @@ mod tests {
     fn a_write_is_given_ever_more_as_far_as_its_need_allows_and_the_rest_is_taken_back() {
         let dir = tempfile::tempdir().unwrap();
         let reserve = of_8_mib(dir.path());
+        assert_eq!(tries(&reserve, dir.path(), Need::None), [7]);
         assert_eq!(tries(&reserve, dir.path(), Need::Optional), [7, 6, 4, 4]);
         assert_eq!(tries(&reserve, dir.path(), Need::Patient), [7, 6, 4, 3, 3]);
         assert_eq!(tries(&reserve, dir.path(), Need::Vital), [7, 6, 4, 3, 2, 0, 0]);

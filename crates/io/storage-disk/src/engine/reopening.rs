@@ -12,7 +12,7 @@ use std::{
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use parking_lot::RwLock;
@@ -32,9 +32,10 @@ thread_local! {
     static NEED: Cell<Need> = const { Cell::new(Need::Patient) };
 }
 
-/// Runs `work`, whose writes fail rather than wait or go deep into the reserve.
+/// Runs `work`, whose writes fail rather than wait or go deep into the reserve. If it begins before the disk is full it gets
+/// none, since the flush that follows a filling needs that, and holds up what would free it again.
 pub fn optionally<T>(work: impl FnOnce() -> T) -> T {
-    NEED.set(Need::Optional);
+    NEED.set(if RESERVE.spare() > 0 { Need::None } else { Need::Optional });
     let done = work();
     NEED.set(Need::Patient);
     done
@@ -126,9 +127,10 @@ impl<D> Reopening<D> {
     fn reopen(&self) -> Result<()> {
         let mut db = self.db.write();
         if self.is_read_only.swap(false, Relaxed) {
-            tracing::warn!("opening the engine again, since a write found the disk full");
+            let began = Instant::now();
             *db = None;
             *db = Some(self.open_with_room()?);
+            tracing::warn!(took = ?began.elapsed(), "opened the engine again, since a write found the disk full");
         }
         Ok(())
     }
