@@ -296,7 +296,8 @@ def shared(rig: Rig) -> None:
         holds("a revocation, a freeze, a split, the feed, a backup and the archive went on")
 
 
-with Rig({"shared": 0, "gradual": 3, "stolen": 3}.get(PART, 5), mib=2048 if PART == "stolen" else 256, **SETTINGS) as rig:
+COUNT, MIB = {"shared": (0, 0), "gradual": (3, 256), "stolen": (3, 2048)}.get(PART, (5, 256))
+with Rig(COUNT, mib=MIB, **SETTINGS) as rig:
     if rig.all:
         rig.found()
     parts = {"gradual": filled_by_itself, "stolen": stolen, "shared": shared}

@@ -115,12 +115,17 @@ replace_node() {
     end TERM node1
 }
 
+is_named_full() { [[ $("$tallydb" status 2>&1) == *"The disk of node 5 is full"* ]]; }
+# A full node gives back its log's spare files, so one filling may not be enough.
+stays_full() {
+    refused dd if=/dev/zero of=db5/disk/filler bs=4k oflag=append conv=notrunc
+    sleep 3; is_named_full
+}
+
 fill_disk() {
-    local is_named="'$tallydb' status 2>&1 | grep 'The disk of node 5 is full'"
-    refused dd if=/dev/zero of=db5/disk/filler bs=4k
-    await bash -c "$is_named"; await grep 'the disk is full' db5/node.log
-    end KILL node5; await bash -c "! $is_named"
-    start 5; await bash -c "$is_named"; refused "$tallydb" status
+    await stays_full; grep -q 'the disk is full' db5/node.log
+    end KILL node5; await refused is_named_full
+    start 5; await stays_full; refused "$tallydb" status
     rm db5/disk/filler; await ready 5; await "$tallydb" status
     refused ended 5; refused test -e db5/disk/node/damaged-1
 }
