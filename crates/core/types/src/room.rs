@@ -46,7 +46,7 @@ pub enum Intake {
     /// All of them.
     #[default]
     All,
-    /// Only changes to an account's state or its credit limit, such as a freeze.
+    /// Only changes to an account's state or its limits, such as a freeze.
     Urgent,
     /// None.
     Nothing,
@@ -56,7 +56,9 @@ impl Intake {
     /// Whether a coordinator may begin an attempt at `transaction`.
     #[inline]
     pub fn takes(self, transaction: &Transaction) -> bool {
-        let is_urgent = |action| matches!(action, &Action::Relabel { .. } | &Action::Limit(_));
+        let is_urgent = |action| {
+            matches!(action, &Action::Relabel { .. } | &Action::Limit(_) | &Action::Restrict(_))
+        };
         match self {
             Self::All => true,
             Self::Urgent => transaction.ops.first().is_some_and(|op| is_urgent(&op.action)),
