@@ -32,6 +32,9 @@ So **instructions bound it more than misses do,** as long as the misses overlap.
 | Fixed places, one index, the filter before the id is opened, and the short cuts | 0.81 to 0.83 | |
 | And effects packed after each group, which the harness does only for reads | 0.79 to 0.81 | 0.87 to 0.89 |
 | And the tenure's own state prefetched | 0.78 to 0.79 | **0.70** |
+| And the places prefetched that the next intents take and leave | 0.92 to 0.95 of the row above | |
+
+With every transfer a credit to the merchant, and no other reads than its own, all of them together gave 0.75.
 
 The first step's parts share their code, and were not timed singly. It took the harness from 29,500 instructions to 24,600.
 

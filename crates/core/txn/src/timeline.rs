@@ -19,7 +19,7 @@ pub(crate) const ALWAYS: RangeInclusive<Timestamp> = Timestamp::ZERO..=Timestamp
 /// node, which gave the timestamp out again after a restart.
 const MAX_TIED: u8 = 128;
 /// A busy row settles in long runs of intents that have left the processor's cache.
-const PREFETCH_DISTANCE: usize = 4;
+const PREFETCH_DISTANCE: usize = 3;
 
 /// What leaves the front of a [`Timeline`]. `W` is whatever waits.
 #[derive(Debug)]
@@ -96,10 +96,11 @@ impl<W> Timeline<W> {
         self.intents.first().map(|((at, _), _)| *at)
     }
 
-    /// An intent that is a few places from settling, if there is one.
+    /// The intents that are a few places from settling, and twice as many, if there are so many.
     #[inline]
-    pub fn soon_to_settle(&self) -> Option<SlabHandle> {
-        self.intents.near_front(PREFETCH_DISTANCE).copied()
+    pub fn soon_to_settle(&self) -> Option<(SlabHandle, Option<SlabHandle>)> {
+        let near_front = |place| self.intents.near_front(place).copied();
+        Some((near_front(PREFETCH_DISTANCE)?, near_front(2 * PREFETCH_DISTANCE)))
     }
 
     /// An undecided intent that has no other before it.

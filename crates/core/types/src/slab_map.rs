@@ -78,6 +78,7 @@ impl<K: Hash + Eq, V> SlabMap<K, V> {
     #[inline(always)]
     pub fn insert_with(&mut self, hash: ShortHash, make: impl FnOnce() -> (K, V)) -> SlabHandle {
         let handle = self.vacant.pop().unwrap_or_else(|| self.grow());
+        self.prefetch_vacant();
         self.index.insert(hash, handle.0);
         self.marks[handle.0 as usize / 64] |= 1 << (handle.0 % 64);
         let place @ None = &mut self.entries[handle.0 as usize] else { panic!("it is not vacant") };

@@ -46,7 +46,15 @@ impl Cached {
         &mut self,
         spare: &mut Vec<Box<Timeline<Waiter>>>,
     ) -> &mut Timeline<Waiter> {
-        self.timeline.get_or_insert_with(|| spare.pop().unwrap_or_default())
+        self.timeline.get_or_insert_with(|| {
+            let timeline = spare.pop().unwrap_or_default();
+            // The last row to take one prefetched the next, whose rings can therefore be found by now.
+            if let [.., later, next] = &spare[..] {
+                next.prefetch_slots();
+                prefetch(&**later);
+            }
+            timeline
+        })
     }
 
     /// The size of the row's value and reservations.

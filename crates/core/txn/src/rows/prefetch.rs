@@ -65,5 +65,11 @@ impl<'a> RowPrefetch<'a> {
         }
         intent_hashes.iter().for_each(|hash| intents.prefetch_entry(*hash));
         timelines.iter().for_each(|timeline| timeline.prefetch_slots());
+        if !intent_hashes.is_empty() {
+            // Settling begins by asking whether a row's first intent has committed.
+            let busy = timelines.iter().filter(|timeline| timeline.escrow.intents > 1);
+            busy.filter_map(|timeline| timeline.intents().next())
+                .for_each(|it| intents.prefetch(it));
+        }
     }
 }

@@ -414,8 +414,9 @@ impl Rows {
             let waiter = match slot {
                 Slot::Waiting(waiter) => waiter,
                 Slot::Committed(first) => {
-                    if let Some(soon) = timeline.soon_to_settle() {
-                        intents.prefetch(soon);
+                    if let Some((soon, later)) = timeline.soon_to_settle() {
+                        intents.prefetch_index(intents.hash(soon));
+                        later.into_iter().for_each(|later| intents.prefetch(later));
                     }
                     let (recent, link) = (&mut self.recent, &mut row.before);
                     let mut step = Settling { key, head, timeline, intents, recent, link, at };

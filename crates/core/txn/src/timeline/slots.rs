@@ -9,7 +9,7 @@ use std::{
     ops::RangeInclusive,
 };
 
-use tally_types::prefetch;
+use tally_types::{prefetch, prefetch_for_writing};
 
 const MAX_IN_RING: usize = if cfg!(test) { 4 } else { 128 };
 
@@ -59,9 +59,13 @@ impl<K: Ord + Copy, V> Slots<K, V> {
 
     #[inline]
     pub fn prefetch_ends(&self) {
-        if let (Some(front), Some(back)) = (self.first.front(), self.first.back()) {
-            prefetch(front);
-            prefetch(back);
+        match (self.first.front(), self.first.back()) {
+            (Some(front), Some(back)) => [front, back].into_iter().for_each(prefetch),
+            _ if self.first.capacity() == 0 => {}
+            // This is where the next will go.
+            _ => {
+                prefetch_for_writing(self.first.as_slices().0.as_ptr().addr(), size_of::<(K, V)>())
+            }
         }
     }
 
@@ -137,12 +141,12 @@ impl<K: Ord + Copy, V> Slots<K, V> {
     /// The ring in which a key belongs, and that ring's own key unless it is the first.
     #[inline]
     fn ring_of(&mut self, key: K) -> (Option<K>, &mut Ring<K, V>) {
-        if !self.later.is_empty()
-            && let Some((lowest, ring)) = self.later.range_mut(..=key).next_back()
-        {
-            return (Some(*lowest), ring);
-        }
-        (None, &mut self.first)
+        let later = match self.later.last_key_value() {
+            None => None,
+            Some((lowest, _)) if *lowest <= key => self.later.iter_mut().next_back(),
+            Some(_) => self.later.range_mut(..=key).next_back(),
+        };
+        later.map_or((None, &mut self.first), |(lowest, ring)| (Some(*lowest), ring))
     }
 
     #[inline]
