@@ -21,8 +21,12 @@ use crate::{
 
 /// The requests in a page have consecutive serial numbers, from a multiple of this.
 const PAGE: usize = 64;
-/// A page that is this old is decoded, so that one stuck request keeps no others' bytes.
-const MAX_PAGE_AGE: Duration = Duration::from_millis(100);
+/// A page is decoded at this age if it has only a few requests left, so that stuck ones keep no others' bytes.
+const MAX_STRAGGLER_AGE: Duration = Duration::from_millis(100);
+const FEW: usize = PAGE / 8;
+/// Any page is at this age. Decoding them all sooner would slow a caller further that had fallen behind.
+const MAX_PAGE_AGE: Duration = Duration::from_millis(700);
+const _: () = assert!(MAX_PAGE_AGE.as_millis() < RESEND_AFTER.as_millis());
 /// So many emptied pages are kept, with no more room than plain transfers need.
 const SPARE_PAGES: usize = 16;
 const PAGE_BYTES: usize = PAGE * 128;
@@ -297,7 +301,10 @@ impl<T> Router<T> {
 
     /// The same for those that have been out for a while.
     pub(super) fn decode_old_first_copies(&mut self, now: Uptime) {
-        let is_old = |page: &Page<T>| page.left > 0 && now - page.opened >= MAX_PAGE_AGE;
+        let is_old = |page: &Page<T>| {
+            let limit = if page.left > FEW { MAX_PAGE_AGE } else { MAX_STRAGGLER_AGE };
+            page.left > 0 && now - page.opened >= limit
+        };
         if self.first_copies.pages().any(is_old) {
             self.decode_first_copies(|page, _| is_old(page));
             self.first_copies.full.shrink_to(4 * self.first_copies.full.len() + PAGE);
