@@ -120,6 +120,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [routing.md](routing.md): finding the leaseholder without a storm
 - [packets.md](packets.md): relays and pacing
 - [packed-calls.md](packed-calls.md): parcels for relayed calls, replies as bytes, and what a call costs each thread
+- [packed-requests.md](packed-requests.md): requests as bytes in the client, lists of commits, and threads for streams
 - [idle.md](idle.md): what a node costs when it has nothing to do
 
 **Around the core**

@@ -46,7 +46,7 @@ None of those was built. The lists are safe because the node still makes every d
 - **A list of answers carries the highest of its timestamps.** If that has not passed, by the node's clock at the moment of release, each answer goes through commit wait by itself.
 - **A suspended leader answers nothing,** since a list waits for a round of leader checks that began after the node took it.
 
-Large rows and repeats go singly. Relayed reads did too, [until they came in parcels](packed-calls.md). The simulator sorts with the real code, by a layout that is a turn old. `read_lists.rs` stages a split, which fails if the layout is not checked,
+Large rows and repeats go singly. Relayed reads did too, [until they came in parcels](packed-calls.md). The simulator sorts with the real code, by a layout that is a turn old. `call_lists.rs` stages a split, which fails if the layout is not checked,
 and a handover, which fails if an ending tenure drops its lists. If lists skip the leader check, three tests of suspended leaders in `reads_and_clocks.rs` fail.
 
 ## Yielding
