@@ -29,6 +29,8 @@ pub struct Buffer {
 
 struct Contents {
     batches: Vec<Arc<Run>>,
+    /// The oldest timestamp in any of them.
+    oldest: Timestamp,
     /// For each batch, the newest timestamp in it or in any batch before it.
     newest_so_far: Vec<Timestamp>,
     /// For each batch, how many links there are up to its last.
@@ -94,7 +96,15 @@ impl Buffer {
         let links = Vec::with_capacity(options.buffer_bytes / BYTES_PER_LINK);
         let buckets = vec![0; buckets];
         let (batches, newest_so_far, links_so_far) = Default::default();
-        let contents = Contents { batches, newest_so_far, links_so_far, bytes: 0, buckets, links };
+        let contents = Contents {
+            batches,
+            oldest: Timestamp::MAX,
+            newest_so_far,
+            links_so_far,
+            bytes: 0,
+            buckets,
+            links,
+        };
         Self { first: 0, contents: RwLock::new(contents) }
     }
 
@@ -102,6 +112,11 @@ impl Buffer {
     pub fn size(&self) -> (usize, u64) {
         let contents = self.contents.read();
         (contents.batches.len(), contents.bytes)
+    }
+
+    /// Whether all that it has happened after `at`. A busy row is in every batch, so a read of the past asks this first.
+    pub fn is_after(&self, at: Timestamp) -> bool {
+        self.contents.read().oldest > at
     }
 
     /// Adds a batch, given the hash of each of its keys, with the first entry that has it.
@@ -118,6 +133,7 @@ impl Buffer {
         }
         contents.links_so_far.push(contents.links.len() as u32);
         contents.bytes += batch.table.bytes;
+        contents.oldest = contents.oldest.min(batch.summary.oldest);
         let before = contents.newest_so_far.last().copied().unwrap_or_default();
         contents.newest_so_far.push(before.max(batch.summary.newest));
         contents.batches.push(batch);
@@ -148,6 +164,9 @@ impl Buffer {
         newest: &mut Option<Head>,
     ) {
         let contents = self.contents.read();
+        if contents.oldest > part.start.at {
+            return;
+        }
         for (number, entry) in contents.batches_with(hash) {
             let (run, written) = (&contents.batches[number], newest.as_ref().map(|it| it.written));
             if written >= Some(contents.newest_so_far[number]) {

@@ -44,7 +44,18 @@ impl View {
 
     /// The runs that have a partition's history, newest first.
     pub fn history_runs(&self, partition: &Partition, hash: Option<u64>) -> Vec<Arc<Run>> {
-        let mut runs = self.batches(partition, hash);
+        self.history_through(partition, hash, Timestamp::MAX)
+    }
+
+    /// The same, though it may leave out what happened after `at`.
+    fn history_through(
+        &self,
+        partition: &Partition,
+        hash: Option<u64>,
+        at: Timestamp,
+    ) -> Vec<Arc<Run>> {
+        let is_before_buffers = self.buffers.iter().all(|buffer| buffer.is_after(at));
+        let mut runs = if is_before_buffers { Vec::new() } else { self.batches(partition, hash) };
         runs.extend(partition.runs.iter().rev().filter(|run| !run.is_checkpoint()).cloned());
         runs
     }
@@ -193,7 +204,7 @@ impl View {
         let (hash, mut found, mut bytes) = (self.options.hash(key), Vec::new(), 0);
         let span = Span { end: Position { key: key.clone(), at: above }, ..row_from(key, at) };
         for (partition, part) in self.layout.within(&span) {
-            let (runs, first) = (self.history_runs(partition, Some(hash)), found.len());
+            let (runs, first) = (self.history_through(partition, Some(hash), at), found.len());
             let (evicted, mut is_full) = (partition.catalog.progress.evicted_through, false);
             visit_versions(&runs, &part, hash, above, |version| {
                 bytes += version.bytes();
