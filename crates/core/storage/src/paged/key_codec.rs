@@ -109,6 +109,12 @@ impl Shape {
         }
     }
 
+    /// Whether the packed names of keys with these shapes sort as the names do.
+    #[inline]
+    pub fn packs_like(self, other: Self) -> bool {
+        self.form() % 4 == other.form() % 4
+    }
+
     /// The rank of the stem of the key with this shape and owner.
     #[inline]
     pub fn stem_rank(self, owner: u64) -> u128 {
@@ -311,7 +317,7 @@ impl<'a> PackedKey<&'a [u8]> {
             return lengths[0].cmp(&lengths[1]);
         }
         // Packing keeps the order of digits, and pads an odd number of them with the lowest.
-        if self.shape.form() % 4 == other.shape.form() % 4 {
+        if self.shape.packs_like(other.shape) {
             return self.name.cmp(other.name).then(lengths[0].cmp(&lengths[1]));
         }
         let [mut own, mut others] = [Vec::new(), Vec::new()];

@@ -6,7 +6,7 @@
 
 use std::cmp::{Ordering, Reverse};
 
-use tally_types::{Key, Position, Span, Timestamp};
+use tally_types::{Key, Position, Span, Timestamp, rank};
 
 use super::{cursor::RANK_BYTES, key_codec::PackedKey};
 
@@ -207,7 +207,9 @@ impl<'a, T, F: Fn(&T) -> Spot<'a>> Sorting<'_, T, F> {
 
     /// Sorts words that are in order of their numbers. Returns whether it has marked any as a [`REPEAT`].
     fn sort(&self, words: &mut [u64], spare: &mut Vec<u64>) -> bool {
-        if words.len() < MIN_SORTED_BY_WORDS || !self.abbreviate(words) {
+        if words.len() < MIN_SORTED_BY_WORDS
+            || !(self.abbreviate(words) || self.abbreviate_names(words))
+        {
             return self.sort_by_positions(words);
         }
         sort_words(words, spare);
@@ -250,6 +252,22 @@ impl<'a, T, F: Fn(&T) -> Spot<'a>> Sorting<'_, T, F> {
             set(&|place| place.low << skipped);
         }
         high_bits | low_bits != 0
+    }
+
+    /// The same for keys of one rank, by their packed names. Such are a busy payer's ids, if those begin with the time.
+    fn abbreviate_names(&self, words: &mut [u64]) -> bool {
+        let key = |word: &u64| (self.spot)(&self.entry(*word).1).key;
+        let first = key(&words[0]);
+        let is_comparable = |it: &PackedKey<_>| {
+            it.shape.key_bytes() > RANK_BYTES && it.shape.packs_like(first.shape)
+        };
+        let names = words.iter().map(key).map(|it| is_comparable(&it).then(|| rank(it.name)));
+        let Some(names) = names.collect::<Option<Vec<_>>>() else { return false };
+        let differing = names.iter().fold(0, |bits, name| bits | name ^ names[0]);
+        for (word, name) in words.iter_mut().zip(names).filter(|_| differing != 0) {
+            *word = self.word((name << differing.leading_zeros() >> 64) as u64, *word);
+        }
+        differing != 0
     }
 
     #[inline(always)]
@@ -317,7 +335,7 @@ fn sort_words(mut words: &mut [u64], spare: &mut Vec<u64>) {
 
 #[cfg(test)]
 mod tests {
-    use proptest::{collection::vec, prelude::*};
+    use proptest::{collection::vec, prelude::*, sample::select};
 
     use super::*;
 
@@ -350,12 +368,28 @@ mod tests {
         })
     }
 
+    /// Ids of one owner that begin alike.
+    fn of_one_payer(pattern: &'static str) -> impl Strategy<Value = Position> {
+        (pattern, 0..2u64).prop_map(|(name, at)| Position {
+            key: Key::concat(&[&[1; 9], &[0], name.as_bytes()]),
+            at: Timestamp(at),
+        })
+    }
+
+    const NAMES: [&str; 4] = [
+        "0190f7a[2-4]-[0f]000-7000-8000-00000000[0-2a]{4}",
+        "0190f7[0a]{0,4}",
+        "0190f7(0{30})?[0-2]{1,3}",
+        "0190f7[0ag]{1,20}",
+    ];
+
     proptest! {
         #[test]
         fn packed_keys_sort_as_they_do_when_spelled_out(
             positions in prop_oneof![
                 vec(position(), 0..600),
                 vec(far_apart(), 0..2000),
+                select(&NAMES).prop_flat_map(|pattern| vec(of_one_payer(pattern), 0..600)),
                 (0..64u32).prop_flat_map(|shift| vec(of_many_owners(shift), 0..2000)),
             ],
             is_last_kept: bool,

@@ -3,7 +3,7 @@
 use std::{mem, sync::atomic::Ordering::Relaxed};
 
 use super::{
-    SegmentedLog,
+    PREFETCH_GROUP, SegmentedLog,
     batch::{Outgoing, PRELUDE_BYTES, Prelude},
     folder::{self, Access, File, FileKind, Folder, PAGE, Pages},
     index::Place,
@@ -104,10 +104,14 @@ impl<F: Folder> SegmentedLog<F> {
 
         let (mut index, mut offset) = (self.index.lock(), head.end * PAYLOAD + start);
         head.end += prelude.sectors;
-        for entry in entries {
-            let offsets = offset..offset + entry.bytes();
-            offset = offsets.end;
-            index.place(entry.range, entry.index, Place::new(head.file.number, offsets));
+        // The thread has slept, and may have woken on another core.
+        for group in entries.chunks(PREFETCH_GROUP) {
+            index.prefetch(group.iter().map(|entry| entry.range));
+            for entry in group {
+                let offsets = offset..offset + entry.bytes();
+                offset = offsets.end;
+                index.place(entry.range, entry.index, Place::new(head.file.number, offsets));
+            }
         }
         if mem::take(&mut index.may_reclaim) {
             self.wants_upkeep.store(true, Relaxed);
