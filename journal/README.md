@@ -95,6 +95,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [cadence.md](cadence.md): spending commit wait on larger batches, and profile-guided optimisation
 - [one-rule-for-batching.md](one-rule-for-batching.md): batching by the load, and not by the latency
 - [cheap-entries.md](cheap-entries.md): a steady path beside raft-rs, one block of messages for each peer, and followers that rest
+- [cheap-changes.md](cheap-changes.md): one tape of redos for each range, a radix sort in the engine, and followers that apply in bulk
 - [light-load.md](light-load.md): packing a lightly loaded node's threads on one core, and the length of a time slot
 - [magazines.md](magazines.md): a cache of freed blocks for each thread, in front of mimalloc
 - [leader-checks.md](leader-checks.md): confirming a leader once for each pair of nodes

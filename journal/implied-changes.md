@@ -2,7 +2,7 @@
 
 **Decision.** The log no longer spells out a plain version or record. The removal of its lock carries the few bytes that the lock lacks, and each replica's engine writer works the change out.
 
-**Status.** In use. It is the last option of [compact-locks.md](compact-locks.md), which was then left out for its cost to followers.
+**Status.** In use, though [a tape](cheap-changes.md) now carries the segments to the engine. It is the last option of [compact-locks.md](compact-locks.md), which was then left out for its cost to followers.
 
 **Prior art.** Logical logging; a commit record that names its prepare record, as in any two-phase commit.
 
