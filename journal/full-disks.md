@@ -67,7 +67,7 @@ into `outcome_unknown` while an earlier copy is unanswered.
 |---|---|---|---|
 | No reserve | All, once the nodes had stopped | | |
 | `sudden`, twice: ext4, a killed leaseholder, and a blackout | 0 of 3,551 | 59%, 85% | 0.24 s, 0.13 s |
-| `greedy` | 0 of 1,455 | 37% | 0.12 s |
+| `greedy`, twice | 0 of 1,907 | 37%, 16% | 0.12 s, 0.21 s |
 | `mirror`, twice | 0 of 3,247 | 88% | 0.02 s, 0.01 s |
 | `gradual`, twice | 0 of 1,448 | | 0.14 s, 0.26 s |
 
