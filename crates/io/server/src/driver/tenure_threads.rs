@@ -23,6 +23,8 @@ use crate::{inbox::Inbox, process::spawn};
 /// Waking another thread costs more than it saves for fewer inputs than this. Turns grow with the load,
 /// so a node uses these threads only when its own thread is short of time.
 const MIN_SHARED_INPUTS: usize = 192;
+/// The node's thread takes no larger batch back to run it, since all its other ranges would wait for milliseconds.
+const MAX_STOLEN_INPUTS: usize = 2048;
 /// The node's thread cannot keep more threads than this busy.
 const MAX_THREADS: usize = 4;
 
@@ -46,7 +48,7 @@ impl TenureThreads {
     /// Starts as many threads as suit a node with so many cores, which may be none.
     pub fn new(cores: usize, records: Arc<dyn RecordFilter>, inbox: &Arc<Inbox>) -> Self {
         let ((finish, finished), is_late) = (mpsc::channel(), Arc::<AtomicBool>::default());
-        let threads = (cores / 3).min(MAX_THREADS);
+        let threads = (cores.saturating_sub(1) / 2).min(MAX_THREADS);
         let queues = Vec::from_iter((0..threads).map(|_| WorkQueue::<Batch>::new()));
         for queue in &queues {
             let (queue, finish, records) = (queue.clone(), finish.clone(), records.clone());
@@ -67,9 +69,10 @@ impl TenureThreads {
         Self { queues, finished, out: 0, is_late, left_at: Uptime::ZERO, serial }
     }
 
-    /// Runs a batch that no thread has begun, if there is one.
+    /// Runs a batch that no thread has begun, if there is one that is small enough.
     fn steal(&mut self) -> Option<Batch> {
-        let smallest = self.queues.iter().max_by_key(|queue| queue.len())?.try_pop_newest()?;
+        let longest = self.queues.iter().max_by_key(|queue| queue.len())?;
+        let smallest = longest.try_pop_newest_if(|batch| batch.inputs() <= MAX_STOLEN_INPUTS)?;
         self.serial.start(vec![smallest]);
         self.serial.next_finished(Uptime::ZERO)
     }

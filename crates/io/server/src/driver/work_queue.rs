@@ -59,8 +59,8 @@ impl<T> WorkQueue<T> {
         self.lock().pop_front()
     }
 
-    pub fn try_pop_newest(&self) -> Option<T> {
-        self.lock().pop_back()
+    pub fn try_pop_newest_if(&self, test: impl FnOnce(&mut T) -> bool) -> Option<T> {
+        self.lock().pop_back_if(test)
     }
 
     /// Takes items for ever, and sleeps while there are none.
