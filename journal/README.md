@@ -22,7 +22,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [merchants-reads.md](merchants-reads.md): revocable votes, so that reads pass the credits of a stalled node
 - [frozen-payers.md](frozen-payers.md): settling past such credits, a pile that follows the node's memory, and how many one account takes
 - [merchants-pile.md](merchants-pile.md): inheriting and sweeping a pile of intents without holding up the node, and the model of settling early
-- [lists-of-prepares.md](lists-of-prepares.md): why prepares stay single calls, and what a tenure's time goes to
+- [lists-of-prepares.md](lists-of-prepares.md): why prepares are not listed by range, and what a tenure's time goes to
 - [account-names.md](account-names.md): a unique index, ids picked at random, and a cache that nothing invalidates
 - [tags.md](tags.md): a row's history as a posting list, and which queries SQL may answer from an index
 - [tenants.md](tenants.md): confining a token by the keys that its requests touch
@@ -96,6 +96,8 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [one-rule-for-batching.md](one-rule-for-batching.md): batching by the load, and not by the latency
 - [cheap-entries.md](cheap-entries.md): a steady path beside raft-rs, one block of messages for each peer, and followers that rest
 - [cheap-changes.md](cheap-changes.md): one tape of redos for each range, a radix sort in the engine, and followers that apply in bulk
+- [steps-as-bytes.md](steps-as-bytes.md): prepares, votes and decisions that the node's thread only copies, and why replicas stay on it
+- [long-turns.md](long-turns.md): one turn in 3 ms near the top rate, and a light cycle that stayed out
 - [light-load.md](light-load.md): packing a lightly loaded node's threads on one core, and the length of a time slot
 - [magazines.md](magazines.md): a cache of freed blocks for each thread, in front of mimalloc
 - [leader-checks.md](leader-checks.md): confirming a leader once for each pair of nodes

@@ -1,6 +1,6 @@
 # Lists of prepares, and what a tenure's time goes to
 
-**Decision.** Prepares and votes stay single calls through the router. A decision skips the router's table, and a row's timeline keeps intents and waiters apart. **Status:** in use. The lists were not built.
+**Decision.** Prepares and votes stay single calls through the router. A decision skips the router's table, and a row's timeline keeps intents and waiters apart. **Status:** the lists were not built. Prepares, votes and decisions now [travel as bytes](steps-as-bytes.md).
 
 ## The question
 

@@ -14,6 +14,7 @@
 //! | Is light | As the next slot begins |
 //! | Is heavy | When a batch's worth has gathered, but at most twice in a slot |
 //! | Nearly fills the node's thread | As the next slot begins, and proposals come only in every third |
+//! | Still does so then | As every other slot begins, and proposals come in every fourth |
 //! | Is spread over hundreds of ranges | As the next slot begins, and proposals come in up to every sixth |
 //!
 //! The rule never looks at latency, so a slow disk or a far region cannot switch it off. And the
@@ -43,9 +44,12 @@ use tally_types::{Interval, Uptime};
 /// A little longer than a frame takes between zones, so that a frame which leaves as one slot begins
 /// is there for the next. A longer slot saves CPU, but slows contended transfers: see journal/light-load.md.
 pub(crate) const TIME_SLOT: Duration = Duration::from_micros(1500);
-/// Busy nodes propose once in so many slots: as a rule, while strained, and at most.
+/// A long turn has so many slots.
+const LONG_TURN_SLOTS: u32 = 2;
+/// Busy nodes propose once in so many slots: as a rule, while strained, between long turns, and at most.
 const PROPOSAL_SLOTS: u32 = 2;
 const STRAINED_PROPOSAL_SLOTS: u32 = 3;
+const LONG_PROPOSAL_SLOTS: u32 = 2 * LONG_TURN_SLOTS;
 const MAX_PROPOSAL_SLOTS: u32 = 6;
 /// Proposals are spaced out if they would give the log more entries than this in a slot. Only hundreds of busy ranges
 /// do, each with a few transfers in an entry, and such entries cost more than their transfers.
@@ -53,6 +57,10 @@ const MAX_ENTRIES_PER_SLOT: f64 = 64.0;
 /// The node is *strained* from when its turns take the first share of the time between two reviews, until they take
 /// less than the second. Its frames then miss the next half of a slot anyway. See journal/cheap-entries.md.
 const STRAINED_SHARES: [f64; 2] = [0.85, 0.6];
+/// A strained node takes *long turns* once its turns have taken the first share at so many reviews in a row, until they take
+/// less than the second. That raises the median commit, and lowers the p99 and the CPU. See journal/long-turns.md.
+const LONG_TURN_SHARES: [f64; 2] = [0.8, 0.5];
+const LONG_TURNS_AFTER: u32 = 3;
 /// See [`Cadence::short_turn`].
 const SHORT_TURN: Duration = Duration::from_millis(1);
 /// A shorter commit wait, 2ε, would hide too little of the delay.
@@ -70,6 +78,33 @@ const BUSY_ENTRIES: usize = 120;
 /// all reads. Every turn wakes several threads and sends several packets, however little it did.
 const MIN_WAIT: Duration = Duration::from_micros(250);
 
+/// How full the node's thread is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Strain {
+    #[default]
+    Slight,
+    /// With the number of reviews in a row that have called for long turns.
+    Strained(u32),
+    LongTurns,
+}
+
+impl Strain {
+    /// What follows a review at which turns had taken this `share` of the time.
+    fn next(self, share: f64) -> Self {
+        match self {
+            Self::Slight if share > STRAINED_SHARES[0] => Self::Strained(0),
+            Self::Slight => Self::Slight,
+            Self::Strained(_) if share <= STRAINED_SHARES[1] => Self::Slight,
+            Self::Strained(_) if share <= LONG_TURN_SHARES[0] => Self::Strained(0),
+            Self::Strained(reviews) if reviews + 1 < LONG_TURNS_AFTER => {
+                Self::Strained(reviews + 1)
+            }
+            Self::LongTurns if share <= LONG_TURN_SHARES[1] => Self::Strained(0),
+            Self::Strained(_) | Self::LongTurns => Self::LongTurns,
+        }
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Cadence {
     /// How long a batch's worth takes to gather, if the node is busy.
@@ -85,7 +120,7 @@ pub(crate) struct Cadence {
     /// When the last review was, and how long turns have taken since.
     reviewed: Uptime,
     worked: Duration,
-    is_strained: bool,
+    strain: Strain,
     /// The slots from one moment for proposals to the next, if the node is busy.
     proposal_slots: u32,
     /// When the present turn began, and the clock's reading then.
@@ -123,20 +158,30 @@ impl Cadence {
         let fill_time = HEARTBEAT_INTERVAL * BATCH_BYTES / bytes.max(1);
 
         let passed = self.now - mem::replace(&mut self.reviewed, self.now);
-        let limit = passed.mul_f64(STRAINED_SHARES[usize::from(self.is_strained)]);
-        self.is_strained = mem::take(&mut self.worked) > limit;
+        let worked = mem::take(&mut self.worked);
+        self.strain = self.strain.next(worked.div_duration_f64(passed.max(TIME_SLOT)));
         let slots = passed.max(HEARTBEAT_INTERVAL / 2).div_duration_f64(TIME_SLOT);
         let proposed_at_once = entries as f64 / slots * f64::from(self.proposal_slots);
-        let fewest = if self.is_strained { STRAINED_PROPOSAL_SLOTS } else { PROPOSAL_SLOTS };
-        self.proposal_slots =
-            ((proposed_at_once / MAX_ENTRIES_PER_SLOT) as u32).clamp(fewest, MAX_PROPOSAL_SLOTS);
-        let least = if self.proposal_slots > PROPOSAL_SLOTS { TIME_SLOT } else { MIN_FILL_TIME };
+        let spaced = |fewest| {
+            ((proposed_at_once / MAX_ENTRIES_PER_SLOT) as u32).clamp(fewest, MAX_PROPOSAL_SLOTS)
+        };
+        self.proposal_slots = match self.strain {
+            Strain::Slight => spaced(PROPOSAL_SLOTS),
+            Strain::Strained(_) => spaced(STRAINED_PROPOSAL_SLOTS),
+            Strain::LongTurns => spaced(LONG_PROPOSAL_SLOTS).next_multiple_of(LONG_TURN_SLOTS),
+        };
+        let least = if self.proposal_slots > PROPOSAL_SLOTS { self.slot() } else { MIN_FILL_TIME };
         self.fill_time = is_busy.then_some(fill_time.max(least));
     }
 
     /// Whether the node proposes at the same moments as its peers.
     pub fn is_in_step(&self) -> bool {
         self.fill_time.is_some() && self.clock.is_some()
+    }
+
+    /// Whether a turn may take about as long as a sync, or longer.
+    pub fn has_long_turns(&self) -> bool {
+        self.strain == Strain::LongTurns && self.is_in_step()
     }
 
     /// Whatever is due by this time should be done in the present turn.
@@ -146,13 +191,18 @@ impl Cadence {
 
     /// Until a turn has lasted this long, it has time to wait for the tenures that it has lent out.
     pub fn short_turn(&self) -> Duration {
-        if self.is_strained { TIME_SLOT - TOLERANCE } else { SHORT_TURN }
+        match self.strain {
+            Strain::Slight => SHORT_TURN,
+            Strain::Strained(_) => TIME_SLOT - TOLERANCE,
+            // The last slot is for its frames to arrive.
+            Strain::LongTurns => self.slot() - TIME_SLOT,
+        }
     }
 
     /// The earliest time for the next turn.
     pub fn next_turn(&self) -> Uptime {
         let filled = self.now + self.longest_wait();
-        self.next_multiple(TIME_SLOT).map_or(self.now + self.least_wait, |slot| slot.min(filled))
+        self.next_multiple(self.slot()).map_or(self.now + self.least_wait, |slot| slot.min(filled))
     }
 
     /// The earliest time for the proposals that follow this turn's.
@@ -160,6 +210,11 @@ impl Cadence {
         let slots = if self.longest_wait().is_zero() { 1 } else { self.proposal_slots };
         let interval = TIME_SLOT * slots;
         self.next_multiple(interval).unwrap_or(self.now + TIME_SLOT)
+    }
+
+    /// The time from one turn to the next, at most.
+    fn slot(&self) -> Duration {
+        if self.strain == Strain::LongTurns { TIME_SLOT * LONG_TURN_SLOTS } else { TIME_SLOT }
     }
 
     fn longest_wait(&self) -> Duration {
@@ -231,7 +286,7 @@ mod tests {
     }
 
     #[test]
-    fn a_node_whose_thread_is_nearly_full_takes_one_turn_in_a_slot_until_it_has_room_again() {
+    fn a_node_whose_thread_is_nearly_full_takes_fewer_turns_until_it_has_room_again() {
         let mut cadence = busy(10 * HEAVY, 0, 0, 4000);
         let mut waits_after = |percent| {
             (cadence.entries, cadence.bytes) = (BUSY_ENTRIES, 10 * HEAVY);
@@ -241,6 +296,9 @@ mod tests {
             waits(&cadence)[0]
         };
         assert_eq!([80, 90, 65, 55].map(&mut waits_after), [750, 1500, 1500, 750].map(us));
+        // Only a strain that lasts makes turns long.
+        assert_eq!([90, 90, 90, 70, 90, 90].map(&mut waits_after), [us(1500); 6]);
+        assert_eq!([90, 55, 45, 45].map(&mut waits_after), [3000, 3000, 1500, 750].map(us));
     }
 
     #[test]

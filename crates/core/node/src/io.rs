@@ -135,7 +135,7 @@ pub struct Output {
     /// When to poll again if nothing happens first.
     pub wake_at: Uptime,
     /// Until this time, let inputs gather and do not poll, whatever `wake_at` says. It is at most
-    /// two milliseconds away. A driver that ignores it loses only efficiency.
+    /// about three milliseconds away. A driver that ignores it loses only efficiency.
     pub gather_until: Uptime,
 }
 

@@ -287,6 +287,9 @@ impl Driver {
             }
             let inputs = self.inbox.take_session_changes().chain(batch.inputs.drain(..));
             timed("inputs", || inputs.for_each(|input| node.handle(now, input)));
+            if let Some(log) = timed("poll for the log", || node.poll_log()) {
+                workers.write(log, node.boot_token());
+            }
             let now = self.read_clock(&mut node, &mut steps_reported);
             let Output {
                 frames,
@@ -332,7 +335,10 @@ impl Driver {
                 self.peers.send(frames);
             }
             // Frames went first, since they have to reach the other nodes before the next time slot.
-            workers.submit(log.map(|batch| (batch, node.boot_token())), fetches, engine, queries);
+            if let Some(log) = log {
+                workers.write(log, node.boot_token());
+            }
+            workers.submit(fetches, engine, queries);
             if let Some(round) = placement {
                 workers.place(round);
             }

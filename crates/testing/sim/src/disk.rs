@@ -150,7 +150,7 @@ pub(crate) struct Backlog {
 impl Backlog {
     pub fn add(
         &mut self,
-        log: Option<(LogBatch, BootToken)>,
+        log: Vec<(LogBatch, BootToken)>,
         fetches: Vec<Fetch>,
         engine: Vec<EngineBatch>,
         asks: Vec<(u64, Query)>,

@@ -42,6 +42,8 @@ pub struct Plan {
     pub gap: Duration,
     /// How long traffic and faults go on.
     pub length: Duration,
+    /// How long the turns of the first founders take. Those of the other nodes take no time.
+    pub turn_times: Vec<Duration>,
     /// A mistake for the nodes to make. Then only what clients saw is checked.
     pub bug: Option<Bug>,
     /// If the cluster is upgraded, the only variants that may be encoded until that is finalized.
@@ -78,6 +80,9 @@ impl Plan {
         if Rng::new(seed ^ 1 << 61).chance(0.25) {
             faults.extend([Fault::FullDisk].repeat(faults.len().div_ceil(6)));
         }
+        let mut threads = Rng::new(seed ^ 1 << 59);
+        let slow_threads = threads.pick(&[0, 0, 0, 0, 1, 5]);
+        let turn_time = |_| Duration::from_micros(threads.pick(&[300, 1300, 1600, 2500]));
         Self {
             layout,
             workload,
@@ -86,6 +91,7 @@ impl Plan {
             length: Duration::from_secs(rng.pick(&[10, 15, 25])),
             transactors: Rng::new(!seed).pick(&[0, 0, 2, 6]),
             padding: 0,
+            turn_times: (0..slow_threads).map(turn_time).collect(),
             bug: None,
             old_variants: None,
             trace: Trace::Off,
@@ -205,6 +211,9 @@ impl Plan {
         if self.layout.are_confined(&self.layout.founders()) {
             // No write is taken until a spare has a vote.
             world.nodes().into_iter().for_each(|node| world.start(node));
+        }
+        for (node, turn_time) in self.layout.founders().into_iter().zip(&self.turn_times) {
+            world.machine(node).turn_time = *turn_time;
         }
         world.network.splits_off_heartbeats = rng.chance(0.5);
         let places = [None, Some(rng.pick(&world.nodes())), Some(rng.pick(&world.nodes()))];

@@ -25,6 +25,7 @@ mod identities;
 mod lanes;
 mod late_rescue;
 mod lent_tenures;
+mod long_turns;
 mod lying_clocks;
 mod merges;
 mod old_directory;

@@ -77,6 +77,11 @@ impl LogQueue {
         self.is_urgent = true;
     }
 
+    /// Whether another node waits for the batch being filled.
+    pub fn is_urgent(&self) -> bool {
+        self.is_urgent
+    }
+
     /// Takes the batch being filled, if it is due.
     ///
     /// Nothing waits for a new commit index, so that goes with the next entries, or at the next

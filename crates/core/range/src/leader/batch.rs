@@ -65,6 +65,7 @@ pub struct Batch {
     range: RangeId,
     inputs: usize,
     loan: SharedLoan,
+    was_run: bool,
 }
 
 impl Batch {
@@ -80,11 +81,12 @@ impl Batch {
 
     /// Runs them, unless the batch has been cancelled. `records` must be the filter of the node's engine.
     pub fn run(&mut self, records: &dyn RecordFilter) {
+        assert!(!mem::replace(&mut self.was_run, true), "a batch runs once");
         let mut loan = self.loan.lock();
         let Some(loan) = &mut *loan else { return };
         let Loan { uptime, clock, lease_end, .. } = *loan;
         let Loan { tenure, lists, queued_steps, answers, steps, timestamps, has_run, .. } = loan;
-        assert!(!mem::replace(has_run, true), "a batch runs once");
+        *has_run = true;
         assert!(clock.latest < lease_end || planted(Bug::ServePastLease), "the lease has ended");
         let guard = &mut LeaseGuard { uptime, clock, lease_end, timestamps };
         mem::take(queued_steps).unpack_into(tenure);
@@ -245,10 +247,17 @@ impl RunningTenure {
     }
 
     fn lend(&mut self, state: &RangeState, guard: LeaseGuard) -> Batch {
+        assert!(self.waiting.is_empty(), "a batch has every input that came before it");
+        assert!(self.answers.is_empty() && self.steps.is_empty(), "batches' lists leave in order");
         let (range, listed) = (state.descriptor.id, self.listed());
         let (lists, queued_steps) = (mem::take(&mut self.lists), mem::take(&mut self.queued_steps));
         let tenure = self.get_for(&guard);
-        let batch = Batch { range, inputs: tenure.queued() + listed, loan: SharedLoan::default() };
+        let batch = Batch {
+            range,
+            inputs: tenure.queued() + listed,
+            loan: SharedLoan::default(),
+            was_run: false,
+        };
         let gauges = Gauges {
             served: tenure.served(),
             cached_rows: tenure.cached_rows(),
@@ -371,6 +380,8 @@ impl Leader {
 
     /// Takes the tenure back from a batch that has run, unless it has been taken back already.
     pub fn finish_batch(&mut self, batch: Batch, ctx: &mut LeaderContext) -> Missed {
+        assert!(batch.was_run, "an executor runs each batch before it gives it back");
+        assert_eq!(batch.range, self.range, "a batch goes back to its own range");
         let Phase::Serving(_, running) = &mut self.phase else { return Missed::default() };
         let missed = mem::take(&mut running.missed);
         if matches!(&running.whereabouts, Whereabouts::Lent(it, _) if Arc::ptr_eq(&it.0, &batch.loan.0))

@@ -122,17 +122,13 @@ impl Workers {
         self.placement.push(round);
     }
 
-    /// Queues the work of one turn, without looking inside it.
-    pub fn submit(
-        &self,
-        log: Option<(LogBatch, BootToken)>,
-        fetches: Vec<Fetch>,
-        engine: Vec<EngineBatch>,
-        queries: Queries,
-    ) {
-        if let Some(batch) = log {
-            self.log.push(batch);
-        }
+    /// Queues a batch for the log.
+    pub fn write(&self, batch: LogBatch, token: BootToken) {
+        self.log.push((batch, token));
+    }
+
+    /// Queues the other work of one turn, without looking inside it.
+    pub fn submit(&self, fetches: Vec<Fetch>, engine: Vec<EngineBatch>, queries: Queries) {
         if !queries.is_empty() {
             self.queries.push(queries);
         }
