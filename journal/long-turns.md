@@ -35,12 +35,12 @@ The second run as before, and the one with proposals in every turn, each had 1.3
 - **Long turns take about 2.6 µs off a transfer, and a quarter off the node's thread. They cost the median 8 ms,** probably because a batch now mostly ends after its turn has, and waits for the next.
 - The early sync's gain, of about 1 ms, is within what two runs differ by.
 - The busiest of two threads for tenures was 65% busy at 500,000, and 92% at 650,000. With three it was 41% at 500,000.
-- **At 200,000 a second they were a loss.** Nodes are strained there for moments, and then kept their long turns. So long turns are now a second level, which takes 300 ms of strain at the first, and ends at half of the time. Those thresholds were chosen from the table, and not tuned.
+- **At 200,000 a second they were a loss.** Nodes are strained there for moments, and then kept their long turns. So long turns are now a second level, which takes 300 ms of strain at the first, and ends at half of the time. Those thresholds were chosen from the table, and no run here had them.
 
 ## The simulator
 
 It never entered the first level of strain, since its turns took no time. A machine now has a `turn_time`, from the reading of the clock until the output, in which inputs arrive and a pause can fall. A third of the seeds give one to some nodes,
-though only those with enough traffic become strained. `long_turns.rs` stages a blackout and a pause amid long turns.
+but only those with enough traffic become strained: 2 of the first 100 reached long turns. `long_turns.rs` stages a blackout and a pause amid long turns.
 
 ## A light cycle
 
