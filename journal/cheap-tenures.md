@@ -45,10 +45,29 @@ The first step's parts share their code, and were not timed singly. It took the 
 - **A busy row's timeline** is a list of short rings. It was one ring of 2,048 and a B-tree. An intent that commits at its own timestamp is no longer looked for in it.
 - **The weight of open commits** was added up for every batch, on the node's thread. That was 10% of that thread in a profile of the hostile mix on a starved machine, and 2% of it on forty machines. It is now a running sum.
 
+On a quiet machine, main with the first two steps took 6.8 µs on the tenures' threads at 500,000 a second, and a third of the node's 8.2. That is one run, with other changes that moved the packing of steps and answers onto those threads. So it does not show the gain.
+
+## One hot account
+
+Single runs of 854b38cf on a quiet machine, with no reads. It has the first two steps, and others' packed calls and steps.
+
+| Offered/s | Committed/s | p50, p99, ms | Before |
+|---|---|---|---|
+| 450,000 credits to one account | All | 21, 39 | 312,000 a second |
+| 600,000 | 433,000; 18 leases moved for load | | |
+| 300,000 debits of one account, from a cold start | **170,000** | 571, 1,266 | Not run |
+
+So credits were not combined. **450,000 with strong reads of the account was not run,** and in a cluster of several cells each of its credits then takes a confirmation too.
+
+The payer meets no limit of the protocol or of admission control: the simulator takes its 300,000 a second at a p99 of 16 ms. On a starved machine, half of its node's thread went to weighing, queueing and refusing the commits that had left their lists to wait at the bulkhead.
+So a backlog may keep itself going. Prefetching those commits took the weighing from 25 and 28% of that thread to 19 and 13%, in runs in turn. Whether that lets it recover is not known. The payer's lease also moved in that run, which would hide a full thread in an average.
+
 ## Reads that do not wait for the log
 
 A read that had waited for an intent then waited for the entry that settled it, which is a further round of replication. But once the intent and its decision are durable, any successor makes the same version, and starts above the read.
 So a row now has two entries: the one that logs its head, for the engine and for eviction, and the one that makes the head certain (`txn/src/rows/last_change.rs`). Only a plain addition gets the earlier one. A row's reservations are noted in ways that a successor need not repeat.
+
+On a quiet machine at 200,000 transfers a second, one run had a read p99 of 28 ms, where 81ba9f6e had 37. It had other changes too.
 
 I first thought that the commit's timestamp had to be in the log too, lest a successor with a slow clock put a version below it. It need not: a successor starts above the whole lease, or the ceiling, whatever its clock says.
 

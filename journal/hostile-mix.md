@@ -19,7 +19,11 @@ At 37,500 transfers a second the mix had a p99 of 102 ms on a quiet machine, and
 | Has several debits | 21, 35, 54 | 33, 53, 69 |
 
 Over all, the p99 was 46. **So the protocol's tail is three times a plain commit:** a drain of the row, the commits of the debits that were paid, and the transfer's own. Whatever slows a plain commit counts three times.
-With 3 ms of jitter a bystander takes 22 ms, and the p99 is 76. A burst is 150,000 transfers and 700,000 other requests a second, at an average of 303 µs for each transfer, so real nodes are short of cores in it.
+With 3 ms of jitter a bystander takes 22 ms, and the p99 is 76.
+
+**Real nodes are much slower in a burst than that.** One run of 854b38cf on a quiet machine, which lacks the change below, had a p99 of 124 ms. Its calm seconds had 44 to 54, and those with a burst 121 to 154.
+The slow transfers wait at their own rows: the p99 of the `locks` stage was 98 ms, and that of `replication` 29. A burst is four times the average load, at which the busiest session's thread is already 75% busy and the node's 60%.
+My reading, which was not isolated, is that rounds take twice as long while those threads are full, and that a debit waits for up to four of them. So the must of 50 ms needs either cheaper reads of the past and of accounts' holds, or fewer rounds for each debit. No option here gave fewer.
 
 ## Options
 

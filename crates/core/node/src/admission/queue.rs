@@ -7,7 +7,7 @@
 use std::{mem, num::NonZeroU32, time::Duration};
 
 use tally_range::PlainCommit;
-use tally_types::{DataRequest, Overload, Request, Uptime};
+use tally_types::{DataRequest, Overload, Request, Uptime, prefetch};
 
 pub(crate) use super::lane::{Applicant, Queued};
 use super::{
@@ -133,6 +133,12 @@ impl AdmissionQueue {
 
     /// As [`Self::offer`] for each of `commits`. It leaves those that are to be served at once, with their permits.
     pub fn offer_commits(&mut self, now: Uptime, commits: &mut Vec<PlainCommit>, arrived: Uptime) {
+        if self.bulkheads.waiting() > 0 {
+            // A commit that has to wait is weighed by its transaction, which another thread made. Waiting for each in
+            // turn would slow the node just when it is behind.
+            commits.iter().for_each(|commit| prefetch(&*commit.transaction));
+            commits.iter().for_each(|commit| prefetch(&commit.transaction.ops[..]));
+        }
         commits.retain_mut(|commit| {
             let Some((permit, is_sparse)) = self.bulkheads.try_enter(now, commit) else {
                 let passed = self.offer(now, Applicant::of(commit, arrived));
