@@ -300,10 +300,11 @@ fn a_conflict_says_what_differs_and_a_read_of_the_past_says_that_it_is_one() {
 
     let opened = cluster.post("/v1/accounts", json!({"id": 7})).ok();
     let before = opened["timestamp"].as_str().unwrap().parse::<u64>().unwrap() - 1;
-    for query in [format!("?at={before}"), format!("/entries?through={before}")] {
-        let said = cluster.get(&format!("/v1/accounts/7{query}")).expect(404)["detail"].to_string();
-        assert!(said.contains("it may have been opened since"), "{said}");
-    }
+    let said =
+        cluster.get(&format!("/v1/accounts/7?at={before}")).expect(404)["detail"].to_string();
+    assert!(said.contains("it may have been opened since"), "{said}");
+    let statement = cluster.get(&format!("/v1/accounts/7/entries?through={before}")).ok();
+    assert_eq!((&statement["entries"], &statement["closing"]), (&json!([]), &json!("0")));
 }
 
 #[test]

@@ -131,7 +131,7 @@ def check_sql() -> None:
         "hold_legs": [only(it, "payer id") | leg for it in holds for leg in it["legs"]],
         "tagged_holds": tagged_holds,
         "tagged_holds WHERE tag IN ('a', 'b', 'c')": tagged_holds,
-        "accounts": [it | {"timestamp": None} for it in accounts.values()],
+        "accounts": [{"block_debits": False} | it | {"timestamp": None} for it in accounts.values()],
     }.items():
         assert_same(source[:40], rows(sql.execute(f"SELECT * FROM {source}")), wanted)
     dated = [only(it, ENTRY) | {"business_date": business_date(it)} for it in entries]
@@ -139,7 +139,7 @@ def check_sql() -> None:
 
 
 def check_statements() -> None:
-    details = "payer id timestamp metadata reference effective_at"
+    details = "payer id timestamp metadata reference effective_at legs reverses hold tags"
     legs = [only(it, details) | leg for it in committed for leg in it["legs"] if int(leg["amount"])]
     assert_same("statements", [it | {"balance": None} for it in entries], legs)
 
