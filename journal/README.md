@@ -56,6 +56,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [rejoin-without-clocks.md](rejoin-without-clocks.md): nonces and quorum rounds, in place of the timeouts that guarded a lost disk
 - [store-identities.md](store-identities.md): each range admits a new disk for itself, in its own log
 - [boot-tokens.md](boot-tokens.md): a store's id lasts one boot, and a blackout needs every voter
+- [presume-lost.md](presume-lost.md): serving after a blackout without the machines that are gone
 - [archive-inheritance.md](archive-inheritance.md): no file of the archive moves, and a recovered cluster lists those that it inherits
 - [timestamp-lanes.md](timestamp-lanes.md): each boot stamps in low bits of its own, which the directory grants
 - [one-name-one-history.md](one-name-one-history.md): founding on one node, and why nothing goes on in place after a lost majority

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tally_client::{AccountId, Client, Error, NodeId, RangeId, RangeInfo, TransferId, Via};
 use tally_ledger::keys;
 use tally_server::{
-    advice,
+    ClusterArgs, advice,
     assessment::{self, Assessment},
     proto::{DrainRequest, cluster_client::ClusterClient},
 };
@@ -18,6 +18,7 @@ use crate::{
     exit::{No, in_one_history, of_write},
     migration,
     output::{Output, Table, bytes, millis, table},
+    presume_lost::PresumeLost,
     remote::{Verb, answer, channel},
     torn,
     transfers::id_or_random,
@@ -239,6 +240,8 @@ enum NodeCommand {
     Decommission(OrderOnNode),
     /// Let a decommissioned node hold replicas again
     Recommission(OrderOnNode),
+    /// After a blackout, serve without machines that are gone. It needs the root token, or `--config`
+    PresumeLost(PresumeLost),
 }
 
 #[derive(Debug, clap::Args)]
@@ -281,10 +284,16 @@ impl Verb for Nodes {
         matches!(self.command, None | Some(NodeCommand::List))
     }
 
+    fn run_alone(&self, cluster: &ClusterArgs, output: Output) -> Option<anyhow::Result<()>> {
+        let Some(NodeCommand::PresumeLost(order)) = &self.command else { return None };
+        Some(order.run(cluster, output))
+    }
+
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         let is_order = !self.is_diagnostic();
         match self.command.unwrap_or(NodeCommand::List) {
             NodeCommand::List => {}
+            NodeCommand::PresumeLost(_) => unreachable!("it runs alone"),
             NodeCommand::Drain(OrderOnNode { node, id }) => {
                 id.send(async |id| drain(client, NodeId(node), id).await).await?
             }

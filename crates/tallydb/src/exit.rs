@@ -28,6 +28,11 @@ pub struct No(pub String);
 #[error("only part is done, so run the same command again: {0}")]
 pub struct Unfinished(pub Error);
 
+/// An order has not reached every node that it must.
+#[derive(Debug, thiserror::Error)]
+#[error("not every node has taken the order, so run the command again once they are up")]
+pub struct NotTaken;
+
 /// Opens a file that the command line names. If that fails, the command is wrong.
 pub fn open_input(path: &Path) -> Result<File, Invalid> {
     let unreadable = |problem| Invalid::new(format!("cannot read {}", path.display()), problem);
@@ -90,7 +95,7 @@ pub fn code(error: &anyhow::Error) -> ExitCode {
         None if error.is::<Invalid>() => 2,
         None if error.is::<No>() => 3,
         None if error.is::<IdInUse>() => IdInUse::EXIT_CODE,
-        None if error.is::<Unfinished>() => 5,
+        None if error.is::<Unfinished>() || error.is::<NotTaken>() => 5,
         None => match error.downcast_ref::<ConnectError>() {
             Some(error) if error.is_tls_mismatch() => 2,
             Some(error) if error.denial().is_some() => 6,

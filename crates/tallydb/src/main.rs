@@ -26,6 +26,7 @@ mod memory;
 mod migration;
 mod outage;
 mod output;
+mod presume_lost;
 mod recover;
 mod remote;
 mod show;

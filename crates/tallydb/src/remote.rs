@@ -32,8 +32,8 @@ pub trait Verb: clap::Args {
     /// Takes the addresses at which the user looks for the cluster.
     fn take_addresses(&mut self, _: Vec<String>) {}
 
-    /// Runs it instead, if in this form it needs no cluster after all.
-    fn run_alone(&self, _: Output) -> Option<anyhow::Result<()>> {
+    /// Runs it instead, if in this form it needs no client of the cluster after all.
+    fn run_alone(&self, _: &ClusterArgs, _: Output) -> Option<anyhow::Result<()>> {
         None
     }
 }
@@ -54,7 +54,7 @@ pub struct Remote<V: Verb> {
 
 impl<V: Verb> Remote<V> {
     pub fn run(mut self) -> anyhow::Result<()> {
-        if let Some(result) = self.verb.run_alone(self.output) {
+        if let Some(result) = self.verb.run_alone(&self.cluster, self.output) {
             return result;
         }
         self.cluster.description()?.into_iter().for_each(|lab| self.verb.take_defaults(lab));

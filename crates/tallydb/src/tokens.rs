@@ -71,7 +71,11 @@ enum Command {
 }
 
 impl Verb for Tokens {
-    fn run_alone(&self, output: Output) -> Option<anyhow::Result<()>> {
+    fn run_alone(
+        &self,
+        _: &tally_server::ClusterArgs,
+        output: Output,
+    ) -> Option<anyhow::Result<()>> {
         matches!(self.command, Some(Command::Root)).then(|| {
             let token = Token::generate();
             let text = format!("token  {}\nhash   {}", token.reveal(), token.hash());

@@ -80,6 +80,8 @@ pub enum Operation {
     ClosePeriod { id: String, through: Day },
     /// Rotating a token.
     RotateToken { name: String, overlap: std::time::Duration },
+    /// Having ranges go on without these nodes after a blackout. It is logged once the directory serves.
+    PresumeLost(Vec<NodeId>),
 }
 
 impl Operation {
@@ -229,6 +231,10 @@ impl Operation {
             Self::Force { id, .. } => ("force", format!("id {id}")),
             Self::Order(order) => describe_order(order),
             Self::Drain(node) => ("drain", format!("node {node}")),
+            Self::PresumeLost(nodes) => {
+                let nodes = Vec::from_iter(nodes.iter().map(|node| format!("node {node}")));
+                ("presume_lost", nodes.join(", "))
+            }
             Self::CreateToken { name, role } => ("create_token", format!("{name}, as {role}")),
             Self::RotateToken { name, overlap } => {
                 ("rotate_token", format!("{name}, with an overlap of {overlap:?}"))

@@ -70,6 +70,9 @@ pub enum Input {
     Receiving(NodeId),
     /// Transfer every lease away and take no more, so that the process can stop gracefully.
     Drain,
+    /// An operator's order that ranges need not wait for these nodes after a blackout. It is ignored if any of them
+    /// answers. Give it only as the operator does, and never again to a later process. See [`tally_range::PresumedLost`].
+    PresumeLost(Vec<NodeId>),
     /// What only an operator can mend, outside the protocol, if anything. The node reports it to the directory.
     Hazard(Option<String>),
     /// The room on the node's disk. Give it at the start, once a second, and within a tenth of a second of
@@ -195,6 +198,8 @@ pub struct Status {
     pub leaderless: usize,
     /// The voters of those ranges that it has not heard from for a while.
     pub silent_voters: Vec<NodeId>,
+    /// The nodes that it [presumes lost](Input::PresumeLost).
+    pub presumed_lost: Vec<NodeId>,
     /// It has a replica of a recovered range, which waits to be verified.
     pub is_unverified: bool,
     /// It has a replica with another history than its leader's.

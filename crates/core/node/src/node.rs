@@ -273,6 +273,7 @@ impl Node {
                 self.timers.note_activity(self.host.uptime);
                 self.monitor.draining = true;
             }
+            Input::PresumeLost(lost) => self.guard.presume_lost(&lost, &mut self.host),
             Input::Hazard(hazard) => self.monitor.hazard = hazard,
             Input::Room(room) => {
                 self.room.measure(room, now.uptime);

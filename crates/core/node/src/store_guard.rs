@@ -117,6 +117,7 @@ impl StoreGuard {
             host.meetings.meet(Process::new(frame.from, frame.incarnation));
         }
         host.meetings.hear(frame.from, sender.met.as_deref());
+        host.presumed_lost.hear(frame.from, sender.store(), &sender.presumed_lost);
         if sender.cluster.is_some() && frame.concerns_ranges() {
             has_changed |= self.identity.witness(frame.from, &sender, has_heard_us);
         }
@@ -124,6 +125,14 @@ impl StoreGuard {
             self.identity.save_in_log(&mut host.out.log);
         }
         Some(sender)
+    }
+
+    /// See [`Input::PresumeLost`](crate::Input::PresumeLost).
+    pub fn presume_lost(&self, lost: &[NodeId], host: &mut Host) {
+        let now = host.uptime;
+        if lost.iter().all(|node| *node != host.id && self.recovery.is_silent(*node, now)) {
+            lost.iter().for_each(|node| host.presumed_lost.presume(*node, now));
+        }
     }
 
     /// Logs the [`StopNote`](crate::StopNote) of this incarnation, which takes no frame from then on.
@@ -172,6 +181,7 @@ impl StoreGuard {
     ) {
         self.review_confirmation(replicas, host);
         host.meetings.is_doubted = replicas.iter().any(|it| !it.is_confirmed());
+        host.presumed_lost.review(|| replicas.iter(), self.recovery.has_been_ready, host.uptime);
         let has_written = logged > self.identity.last_batch;
         let is_due = has_written
             || host.ceiling.is_urgent()
@@ -199,6 +209,7 @@ impl StoreGuard {
         for (to, frame) in frames {
             let mut credentials = self.identity.credentials(*to, zone);
             credentials.met = host.meetings.report();
+            credentials.presumed_lost = host.presumed_lost.report();
             credentials.newest = self.newest_beside_votes(frame, *to, replicas, host);
             frame.credentials = Some(Box::new(credentials));
         }

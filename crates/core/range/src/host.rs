@@ -15,8 +15,8 @@ use tally_types::{
 };
 
 use crate::{
-    Answers, Child, Fetch, Geography, LeaderChecks, Meetings, NodeCeiling, RaftMessage, StoreId,
-    Writes, group::Acknowledgement, timing,
+    Answers, Child, Fetch, Geography, LeaderChecks, Meetings, NodeCeiling, PresumedLost,
+    RaftMessage, StoreId, Writes, group::Acknowledgement, timing,
 };
 
 /// The node, as a replica sees it: the time, the progress of its stores, the state that its ranges
@@ -69,6 +69,8 @@ pub struct Host {
     pub ended_joints: BTreeMap<RangeId, u64>,
     /// Who has met whom, for the quorums that count on doubted replicas.
     pub meetings: Meetings,
+    /// The nodes that those quorums need not wait for, by an operator's order.
+    pub presumed_lost: PresumedLost,
     /// The leader checks, for which strong reads wait.
     pub checks: LeaderChecks,
 
@@ -127,6 +129,7 @@ impl Host {
             rng,
             ended_joints: BTreeMap::new(),
             meetings: Meetings::default(),
+            presumed_lost: PresumedLost::new(id),
             checks: LeaderChecks::default(),
             acknowledgements: VecDeque::new(),
             out: Actions::default(),

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::cmp::Reverse;
 
-use tally_types::{AdoptionStage, Descriptor, NodeId};
+use tally_types::{AdoptionStage, Descriptor, NodeId, testhooks::reached};
 
-use crate::{Host, Meetings};
+use crate::{Host, Meetings, PresumedLost};
 
 /// What a node's store is to one range, going by the range's store table (see `store_table.rs`).
 /// The later a kind, the less it is worth.
@@ -49,11 +49,12 @@ impl VoteTrust {
     }
 }
 
-/// A range's members, and which of them have met.
+/// A range's members, which of them have met, and which are presumed lost.
 #[derive(Clone, Copy)]
 pub(crate) struct Electorate<'a> {
     descriptor: &'a Descriptor,
     meetings: &'a Meetings,
+    presumed_lost: &'a PresumedLost,
     /// See [`Host::ended_joints`].
     has_joint_ended: bool,
 }
@@ -62,7 +63,8 @@ impl<'a> Electorate<'a> {
     pub fn new(descriptor: &'a Descriptor, host: &'a Host) -> Self {
         let has_joint_ended = descriptor.is_joint()
             && host.ended_joints.get(&descriptor.id) == Some(&descriptor.generation);
-        Self { descriptor, meetings: &host.meetings, has_joint_ended }
+        let Host { meetings, presumed_lost, .. } = host;
+        Self { descriptor, meetings, presumed_lost, has_joint_ended }
     }
 }
 
@@ -77,16 +79,18 @@ impl<'a> Electorate<'a> {
 ///
 /// A restored voter counts as blank until it has met every other (see `meetings.rs`).
 ///
+/// A voter that all the others presume lost counts as present, met and blank (see `presumed_lost.rs`).
+///
 /// A new cluster's range has a licence for every voter with one that is not blank (see `adoption.rs`).
 ///
 /// Once the end of a joint configuration is committed, the new voters alone have every commit, and a
 /// voter that has left may be gone for good. The old voters then need only be enough for Raft.
 pub(crate) fn is_safe_quorum(
-    Electorate { descriptor, meetings, has_joint_ended }: Electorate,
+    electorate @ Electorate { descriptor, has_joint_ended, .. }: Electorate,
     vote_trust: impl Fn(NodeId) -> Option<VoteTrust>,
 ) -> bool {
     let Descriptor { voters, outgoing, .. } = descriptor;
-    let is_safe = |voters: &[NodeId]| is_safe_among(voters, meetings, &vote_trust);
+    let is_safe = |voters: &[NodeId]| is_safe_among(voters, electorate, &vote_trust);
     if descriptor.standing == AdoptionStage::Licensed {
         let is_whole = |voter: &NodeId| vote_trust(*voter) != Some(VoteTrust::Doubted(Disk::Blank));
         if voters.iter().all(|voter| vote_trust(*voter).is_some()) && voters.iter().any(is_whole) {
@@ -102,22 +106,42 @@ pub(crate) fn is_safe_quorum(
 
 fn is_safe_among(
     voters: &[NodeId],
-    meetings: &Meetings,
+    Electorate { descriptor, meetings, presumed_lost, .. }: Electorate,
     vote_trust: &dyn Fn(NodeId) -> Option<VoteTrust>,
 ) -> bool {
     use {Disk::*, VoteTrust::*};
     let majority = voters.len() / 2 + 1;
-    let worth = |voter: &NodeId| match vote_trust(*voter)? {
-        Doubted(Restored) if !voters.iter().all(|other| meetings.has_met(*voter, *other)) => {
-            Some(Doubted(Blank))
-        }
-        other => Some(other),
+    let is_admitted = |voter: &&NodeId| matches!(vote_trust(**voter), Some(Trusted | Doubted(Own)));
+    if voters.iter().filter(is_admitted).count() >= majority {
+        return true;
+    }
+    let is_safe_without = |lost: &[NodeId]| {
+        let others = || voters.iter().copied().filter(|voter| !lost.contains(voter));
+        let takes_part = |voter| {
+            vote_trust(voter).is_some()
+                && lost.iter().all(|it| presumed_lost.is_held_by(voter, *it))
+        };
+        let is_whole = |voter: &NodeId| match vote_trust(*voter) {
+            Some(Doubted(Restored)) => others().all(|other| meetings.has_met(*voter, other)),
+            Some(Doubted(Blank)) | None => false,
+            Some(Trusted | Doubted(Own)) => true,
+        };
+        others().all(takes_part) && others().filter(is_whole).count() >= majority
     };
-    let count =
-        |counts: fn(&VoteTrust) -> bool| voters.iter().filter_map(worth).filter(counts).count();
-    let admitted = count(|it| matches!(it, Trusted | Doubted(Own)));
-    admitted >= majority
-        || (count(|_| true) == voters.len() && count(|it| *it != Doubted(Blank)) >= majority)
+    if is_safe_without(&[]) {
+        return true;
+    }
+    // A presumed voter may be back. It may be needed, or it may lack the order about another.
+    let is_presumed = |voter: &NodeId| presumed_lost.is_lost_to(descriptor.id, *voter);
+    let presumed: SmallVec<[_; 8]> = voters.iter().copied().filter(is_presumed).collect();
+    let is_safe = (1..1u32 << presumed.len()).any(|subset| {
+        let chosen = presumed.iter().enumerate().filter(|(place, _)| subset & (1 << place) != 0);
+        is_safe_without(&chosen.map(|(_, voter)| *voter).collect::<SmallVec<[_; 8]>>())
+    });
+    if is_safe {
+        reached("quorum without the presumed lost");
+    }
+    is_safe
 }
 
 /// The highest value that a safe quorum has reached.
@@ -139,7 +163,7 @@ pub(crate) fn quorum_reached<T: Ord + Copy>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Process, RangeState};
+    use crate::{Process, RangeState, StoreId};
 
     /// `nodes` has one letter for each node from 1: `t`rusted, `d`oubted on its own disk,
     /// `r`estored, `b`lank, or `-` for absent.
@@ -148,7 +172,11 @@ mod tests {
     }
 
     fn is_safe_after(meetings: &Meetings, descriptor: &Descriptor, nodes: &str) -> bool {
-        is_safe_in(Electorate { descriptor, meetings, has_joint_ended: false }, nodes)
+        let presumed_lost = &PresumedLost::new(NodeId(1));
+        is_safe_in(
+            Electorate { descriptor, meetings, presumed_lost, has_joint_ended: false },
+            nodes,
+        )
     }
 
     fn is_safe_in(electorate: Electorate, nodes: &str) -> bool {
@@ -204,6 +232,39 @@ mod tests {
         assert!(is_safe_after(&meetings, &five(), "rbbtt"));
     }
 
+    /// Node 1 counts. It presumes the nodes `lost`, and so do the other `holders`.
+    fn is_safe_presuming(lost: &[u16], holders: &[u16], nodes: &str) -> bool {
+        let lost = Vec::from_iter(lost.iter().copied().map(NodeId));
+        let (mut meetings, mut presumed_lost) = (Meetings::default(), PresumedLost::new(NodeId(1)));
+        lost.iter().for_each(|it| presumed_lost.presume(*it, Default::default()));
+        holders.iter().for_each(|it| presumed_lost.hear(NodeId(*it), StoreId::FOUNDING, &lost));
+        let present = (1..).zip(nodes.bytes()).filter(|(_, kind)| *kind != b'-');
+        let met = Vec::from_iter(present.map(|(id, _)| Process::new(NodeId(id), 0)));
+        (1..=5).for_each(|voter| meetings.hear(NodeId(voter), Some(&met)));
+        let (descriptor, meetings, presumed_lost) = (&five(), &meetings, &presumed_lost);
+        is_safe_in(
+            Electorate { descriptor, meetings, presumed_lost, has_joint_ended: false },
+            nodes,
+        )
+    }
+
+    #[test]
+    fn a_voter_that_all_the_others_presume_lost_is_present_met_and_blank() {
+        assert!(is_safe_presuming(&[5], &[2, 3, 4], "rrrb-"));
+        assert!(!is_safe_presuming(&[5], &[2, 3, 4], "rrbb-"));
+        assert!(!is_safe_presuming(&[5], &[2, 3, 4], "rrr--"));
+        assert!(!is_safe_presuming(&[5], &[2, 3], "rrrr-"));
+        assert!(is_safe_presuming(&[4, 5], &[2, 3], "rrr--"));
+        assert!(!is_safe_presuming(&[3, 4, 5], &[2], "tt---"));
+    }
+
+    #[test]
+    fn a_presumed_voter_that_is_back_spoils_no_quorum() {
+        assert!(is_safe_presuming(&[4, 5], &[2, 3], "rrrb-"));
+        assert!(is_safe_presuming(&[3, 4, 5], &[2, 3], "rrr--"));
+        assert!(is_safe_presuming(&[5], &[2, 3, 4], "rrbbr"));
+    }
+
     #[test]
     fn one_more_voter_never_spoils_a_quorum() {
         let mut meetings = Meetings::default();
@@ -235,8 +296,9 @@ mod tests {
         assert!(is_safe(&joint, "tt--tt"));
         assert!(!is_safe(&joint, "rrrr-r"));
 
-        let meetings = &Meetings::default();
-        let ended = Electorate { descriptor: &joint, meetings, has_joint_ended: true };
+        let (meetings, presumed_lost) = (&Meetings::default(), &PresumedLost::new(NodeId(1)));
+        let ended =
+            Electorate { descriptor: &joint, meetings, presumed_lost, has_joint_ended: true };
         assert!(is_safe_in(ended, "rrrr-r"));
         assert!(!is_safe_in(ended, "rrrrr-"));
         assert!(!is_safe_in(ended, "tt---t"));
@@ -245,7 +307,8 @@ mod tests {
     #[test]
     fn a_lease_is_what_the_third_highest_admitted_store_promised() {
         let (descriptor, meetings) = (&five(), &Meetings::default());
-        let electorate = Electorate { descriptor, meetings, has_joint_ended: false };
+        let presumed_lost = &PresumedLost::new(NodeId(1));
+        let electorate = Electorate { descriptor, meetings, presumed_lost, has_joint_ended: false };
         let lease_beside = |fifth| {
             let trust = |node: NodeId| if node.0 == 5 { fifth } else { VoteTrust::Trusted };
             quorum_reached(electorate, |node| Some((node.0 * 10, trust(node))))

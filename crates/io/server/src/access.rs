@@ -16,6 +16,7 @@
 //! A node without tokens checks only that a request is not from a foreign web page ([`origins`]).
 
 mod caller;
+mod late_entries;
 pub mod layers;
 pub mod origins;
 mod rights;
@@ -41,6 +42,7 @@ use tokio::{
 use self::token_table::Pass;
 pub use self::{
     caller::{Caller, OnBehalf},
+    late_entries::{LateEntries, LateEntry},
     rights::{Rights, confining},
     token_table::{Holder, Life, Rotation, Stored, TokenTable, read_row},
 };

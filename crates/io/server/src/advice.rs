@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use tally_client::RangeInfo;
 use tally_node::Halt;
-use tally_types::{Descriptor, Duty, NodeId, NodeStatus, Suitability};
+use tally_types::{Descriptor, Duty, NodeId, NodeStatus, RangeId, Suitability};
 
 /// For a node with an empty store that no directory has answered.
 pub(crate) const NO_CLUSTER: &str = "the node has no data, and has found no cluster to join. If the \
@@ -29,7 +29,7 @@ pub(crate) const NO_REGIONS: &str = "missing setting: `regions`. Give every node
 
 /// For a node with ranges that have no leader, while it hears nothing from some of their voters.
 pub(crate) fn on_silent_voters(voters: &[NodeId]) -> String {
-    format!("the node's ranges have no leader, and wait for {}. {LOST_MAJORITY}", name(voters))
+    format!("the node's ranges have no leader, and wait for {}. {}", name(voters), remedies(voters))
 }
 
 /// For a node of a recovered cluster that has yet to open.
@@ -76,11 +76,27 @@ pub(crate) fn on_restart(halt: Halt) -> Option<&'static str> {
     }
 }
 
-const LOST_MAJORITY: &str = "Start them again on their own disks, or mend the network. A range \
-    serves again, and has lost nothing, once three of its five replicas are up on machines that have \
-    not rebooted. After a blackout it needs all five. For a machine that is gone, start an empty node \
-    under its id: two of five may be empty. Do not empty a disk or run `init`. If more disks are \
-    gone, see \"A lost majority\" in the runbook.";
+/// What to do about ranges that wait for the `silent` nodes.
+fn remedies(silent: &[NodeId]) -> String {
+    let ids = Vec::from_iter(silent.iter().map(NodeId::to_string));
+    let ids = if ids.len() <= 2 { ids.join(" ") } else { "ID...".into() };
+    format!(
+        "Start them again on their own disks, or mend the network. A range serves again, and has lost \
+         nothing, once three of its five replicas are up on machines that have not rebooted. After a \
+         blackout it needs all five. For a machine that is gone, run `tallydb node presume-lost {ids}`, \
+         or start an empty node under its id: two of five may be presumed lost or empty. Do not empty a \
+         disk or run `init`. If more disks are gone, see \"A lost majority\" in the runbook."
+    )
+}
+
+/// For an order that would presume too many of a range's voters lost.
+pub(crate) fn on_too_many_lost(range: RangeId, gone: &[NodeId]) -> String {
+    format!(
+        "range {range} would have no majority without {}. Bring a machine back, or see \"A lost \
+         majority\" in the runbook",
+        name(gone)
+    )
+}
 
 /// For when the directory does not answer. `silent` are the nodes that do not answer `witness`.
 pub(crate) fn without_directory(witness: NodeId, silent: &[NodeId]) -> String {
@@ -91,7 +107,7 @@ pub(crate) fn without_directory(witness: NodeId, silent: &[NodeId]) -> String {
              may be unusable. See each node's `/readyz` and log."
         );
     }
-    format!("{symptom} Node {witness} cannot reach {}. {LOST_MAJORITY}", name(silent))
+    format!("{symptom} Node {witness} cannot reach {}. {}", name(silent), remedies(silent))
 }
 
 /// For when the directory answers, if some of its `ranges` have lost half of their voters or more, or
@@ -110,7 +126,11 @@ pub(crate) fn on_lost_majority(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Op
     silent.retain(|id| stopped.iter().any(|range| range.replicas.contains(id)));
     let (stopped, all) = (stopped.len(), ranges.len());
     (stopped > 0).then(|| {
-        format!("{stopped} of {all} ranges cannot serve without {}. {LOST_MAJORITY}", name(&silent))
+        format!(
+            "{stopped} of {all} ranges cannot serve without {}. {}",
+            name(&silent),
+            remedies(&silent)
+        )
     })
 }
 
@@ -212,7 +232,8 @@ fn crowding(nodes: &[NodeStatus], range: &RangeInfo) -> Option<String> {
     Some(format!("Range {id} has {most} of its {all} votes in zone {zone}. {remedy}"))
 }
 
-pub(crate) fn name(nodes: &[NodeId]) -> String {
+/// Names some nodes, as in "nodes 1, 2".
+pub fn name(nodes: &[NodeId]) -> String {
     let ids: Vec<_> = nodes.iter().map(NodeId::to_string).collect();
     format!("{} {}", if ids.len() == 1 { "node" } else { "nodes" }, ids.join(", "))
 }

@@ -97,6 +97,8 @@ impl Api {
             pool.wait_for(backfill.clone());
             pool.guard_imports_by(import_gate.clone());
         }
+        let (peers, for_log) = (health.peers.clone(), for_feeds.with_timeout(timeout));
+        tokio::spawn(async move { peers.late_entries.write(&for_log).await });
         let tokens = authorizer.clone();
         gateway.mediate_by(Mediator::new(move || tokens.tenants()));
         tokio::spawn(take_census(gateway.clone()));

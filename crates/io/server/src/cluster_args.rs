@@ -93,6 +93,13 @@ impl ClusterArgs {
         }
     }
 
+    /// The same flags, but with the lab's root token if they name a secure lab, and no token.
+    pub fn with_labs_root_token(mut self) -> anyhow::Result<Self> {
+        let root = self.description()?.and_then(|lab| lab.root_token);
+        self.token = self.token.or(root);
+        Ok(self)
+    }
+
     /// A client of the cluster.
     pub async fn connect(&self) -> anyhow::Result<Client> {
         let client = Client::connect_as(self.addresses()?, self.credentials()?).await?;
@@ -114,6 +121,7 @@ pub struct ClusterDescription {
     ca: Option<PathBuf>,
     #[serde(default)]
     tokens: BTreeMap<Role, Token>,
+    root_token: Option<Token>,
     /// The process that wrote the file holds a lock on it. Once that is gone, another may have its ports.
     #[serde(default)]
     locked_while_running: bool,

@@ -444,6 +444,14 @@ pub struct ConfigArgs(pub Config);
 const FILE: &str = "config";
 
 impl ConfigArgs {
+    /// The settings that `--config` with this file would give, and no other flag.
+    pub fn of_file(file: &std::path::Path) -> Result<Self, clap::Error> {
+        let words = ["tallydb".as_ref(), "--config".as_ref(), file.as_os_str()];
+        Self::from_arg_matches(
+            &Self::augment_args(Command::new("tallydb")).try_get_matches_from(words)?,
+        )
+    }
+
     fn merge(flags: &Config, file: &str, matches: &ArgMatches) -> anyhow::Result<Config> {
         let mut merged = toml::Table::try_from(toml::from_str::<Config>(file)?)?;
         for (name, value) in toml::Table::try_from(flags)? {

@@ -166,6 +166,7 @@ service!(Cluster {
     decommission(DutyRequest) for Caller -> Done = Api::decommission;
     recommission(DutyRequest) for Caller -> Done = Api::recommission;
     drain(DrainRequest) for Caller -> Done = Api::drain;
+    presume_lost(PresumeLostRequest) for Caller -> PresumedLost = Api::presume_lost;
     compare_replicas(CompareReplicasRequest) -> Comparison = Api::compare_replicas;
 });
 

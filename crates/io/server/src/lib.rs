@@ -111,6 +111,7 @@ pub use faults::{DiskFaults, Faults, NetworkFaults, ZoneDelay};
 pub use founding::{init, mint};
 pub use lab::{Act, Acts, RunningAct};
 pub use logging::LogFormat;
+pub use peer::{PRESUME_LOST_TIMEOUT, presume_lost_at};
 pub use process::outlive_hangups;
 pub use replaced::IdInUse;
 pub use server::run;

@@ -11,7 +11,8 @@
 //! `handshake` makes the connections, `link` adds TLS, `codec` delimits and checksums messages, and
 //! `book` knows the other nodes' addresses. `claim` keeps out a second process with a live node's
 //! id, and `solitude` finds out a lone store whose cluster has grown. `queue` cuts frames to size, and
-//! gives heartbeats priority. `idle` closes the connections that are not in use. `census` asks every node what it has.
+//! gives heartbeats priority. `idle` closes the connections that are not in use. `census` asks every node what it has, and
+//! `presume_lost` takes an operator's order to each.
 
 mod book;
 mod census;
@@ -21,6 +22,7 @@ mod connection;
 mod handshake;
 mod idle;
 mod link;
+mod presume_lost;
 mod queue;
 mod solitude;
 #[cfg(test)]
@@ -56,9 +58,11 @@ pub use self::{
     codec::Purpose,
     connection::{Incoming, Outgoing},
     idle::until_idle,
+    presume_lost::{PRESUME_LOST_TIMEOUT, presume_lost_at},
 };
 use crate::{
     Config, NetworkFaults,
+    access::LateEntries,
     data_dir::{DataDir, recall},
     inbox::{BUSY_AFTER, Inbox},
     process,
@@ -91,6 +95,8 @@ pub struct Peers {
     faults: Arc<RwLock<NetworkFaults>>,
     book: RwLock<AddressBook>,
     carriers: Mutex<Map<NodeId, Carrier>>,
+    /// The orders to presume nodes lost that the action log may lack.
+    pub late_entries: LateEntries,
 }
 
 type Connection = (Incoming, Outgoing);
@@ -129,6 +135,7 @@ impl Peers {
             faults: Arc::new(RwLock::new(config.faults.network.clone())),
             book: RwLock::new(AddressBook::new(&config.seeds)),
             carriers: Mutex::default(),
+            late_entries: LateEntries::new(),
         })
     }
 

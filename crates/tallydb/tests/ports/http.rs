@@ -187,7 +187,7 @@ fn the_openapi_document_describes_what_is_served() {
     }
     let document = document.ok();
     assert_eq!(document["components"]["schemas"]["Leg"]["properties"]["amount"]["type"], "string");
-    assert_eq!(document["paths"].as_object().unwrap().len(), 42);
+    assert_eq!(document["paths"].as_object().unwrap().len(), 43);
     assert!(cluster.get("/").text.contains("<title>TallyDB"));
     cluster.get("/healthz").ok();
     cluster.get("/readyz").ok();

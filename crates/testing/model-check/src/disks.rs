@@ -10,6 +10,9 @@
 //! the log of the leader that vouched for it. The entry that admits it in the code comes later still.
 //! An acknowledgement goes on counting after the store that sent it is lost, as one in flight would.
 //!
+//! An operator may order the running processes to presume some nodes lost, whether or not those run too. An order
+//! that reaches only some processes, or that ends, allows only fewer quorums. So here it reaches all, and never ends.
+//!
 //! The replicas, being alike, are sorted after every step, so their indices in a trace are places
 //! and not names.
 
@@ -18,7 +21,7 @@ use std::mem;
 use stateright::{Model, Property};
 
 type Term = u8;
-/// A set of replacements, or of places, with one bit for each.
+/// A set of replacements, of orders or of places, with one bit for each.
 type Bits = u8;
 
 const MAX_TERMS: usize = 3;
@@ -49,6 +52,12 @@ pub enum Flaw {
     VotersKeepQuiet,
     /// A leader does not tell a new store of its peers' successors.
     NewStoresHearNothing,
+    /// A quorum leaves out a node if any of its voters presumes that node lost.
+    OneHolderIsEnough,
+    /// The order to presume a node lost passes to the next process on the machine.
+    OrderOutlivesProcess,
+    /// A node that is presumed lost does not count among those that have forgotten.
+    PresumedIsWhole,
 }
 
 /// The model, and its size.
@@ -66,6 +75,8 @@ pub struct Disks {
     pub losses: u8,
     /// How many machines may be replaced in all. Each may come back.
     pub replacements: u8,
+    /// How many orders to presume nodes lost may be given.
+    pub orders: u8,
     /// How many nodes may have forgotten at one time. The fault model allows a minority.
     pub at_once: usize,
     /// Whether every loss shows, so that no store which has forgotten is more than blank.
@@ -81,6 +92,7 @@ pub struct State {
     writes: u8,
     losses: u8,
     replacements: u8,
+    orders: u8,
     committed: Vec<Term>,
     had_leader: [bool; MAX_TERMS + 1],
     lost_entry: bool,
@@ -96,6 +108,8 @@ struct Node {
     replaced: Option<Replica>,
     /// Only the observer knows this.
     has_forgotten: bool,
+    /// The orders that name it.
+    named_by: Bits,
     /// How much of the log the leader of each term has been told that the node holds.
     acknowledged: [u8; MAX_TERMS + 1],
 }
@@ -110,6 +124,8 @@ struct Replica {
     follows: Bits,
     /// The replacement that took its place, which it does not know.
     successor: Bits,
+    /// The orders that its process holds.
+    holds: Bits,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -147,6 +163,8 @@ pub enum Step {
     /// By a clone of its volume, or else by an empty machine.
     Replace(usize, bool),
     BringBack(usize),
+    /// With the nodes that the order names.
+    Presume(Bits),
 }
 
 impl Replica {
@@ -193,6 +211,12 @@ impl State {
         nodes.filter(move |(place, _)| places & (1 << place) != 0).map(|(_, node)| &mut node.now)
     }
 
+    /// For each node that is not among `places`, the orders that name it.
+    fn absent(&self, places: Bits) -> Vec<Bits> {
+        let others = self.nodes.iter().enumerate().filter(|(place, _)| places & (1 << place) == 0);
+        others.map(|(_, node)| node.named_by).collect()
+    }
+
     /// Every leader commits what a majority has acknowledged.
     fn settle(&mut self) {
         // Acknowledgements that can commit nothing more would only multiply the states.
@@ -232,7 +256,12 @@ impl Disks {
     }
 
     /// The quorum rule. `is_trusted` says which of those present count in full.
-    fn is_safe_quorum(&self, present: &[&mut Replica], is_trusted: impl Fn(Trust) -> bool) -> bool {
+    fn is_safe_quorum(
+        &self,
+        present: &[&mut Replica],
+        absent: &[Bits],
+        is_trusted: impl Fn(Trust) -> bool,
+    ) -> bool {
         let majority = self.voters / 2 + 1;
         let counts_in_full = |it: &Replica| {
             is_trusted(it.trust) || (self.has(Flaw::TokenBeforeAdmission) && !it.disk.is_blank)
@@ -240,13 +269,37 @@ impl Disks {
         let is_whole =
             |it: &Replica| counts_in_full(it) || !it.disk.is_blank || self.has(Flaw::BlankMajority);
         let needed = if self.has(Flaw::OneExtraVoter) { majority + 1 } else { self.voters };
+        let held = if self.has(Flaw::OneHolderIsEnough) {
+            present.iter().fold(0, |any, it| any | it.holds)
+        } else {
+            present.iter().fold(Bits::MAX, |all, it| all & it.holds)
+        };
+        let presumed = absent.iter().filter(|named_by| *named_by & held != 0).count();
+        let whole = present.iter().filter(|it| is_whole(it)).count()
+            + if self.has(Flaw::PresumedIsWhole) { presumed } else { 0 };
         present.iter().filter(|it| counts_in_full(it)).count() >= majority
-            || (present.len() >= needed
-                && present.iter().filter(|it| is_whole(it)).count() >= majority)
+            || (present.len() + presumed >= needed && whole >= majority)
+    }
+
+    /// The operator's word is that the nodes in all orders, with those that have forgotten by now, are no more than
+    /// may forget. It is not needed if none has forgotten, or if every loss shows.
+    fn presume(&self, state: &mut State, places: Bits) -> Option<()> {
+        let order = 1 << state.orders;
+        state.orders += 1;
+        for (place, node) in state.nodes.iter_mut().enumerate() {
+            if places & (1 << place) != 0 {
+                node.named_by |= order;
+            } else {
+                node.now.holds |= order;
+            }
+        }
+        let lost = state.nodes.iter().filter(|it| it.has_forgotten || it.named_by != 0);
+        let is_needless = self.losses_show || state.nodes.iter().all(|it| !it.has_forgotten);
+        (is_needless || lost.count() <= self.at_once).then_some(())
     }
 
     fn elect(&self, state: &mut State, index: usize, term: Term, places: Bits) -> Option<()> {
-        let candidate = state.nodes[index].now.clone();
+        let (candidate, absent) = (state.nodes[index].now.clone(), state.absent(places));
         let mut voters = Vec::from_iter(state.among(places));
         let told = voters.iter().filter(|_| !self.has(Flaw::VotersKeepQuiet));
         let knows = told.fold(candidate.disk.knows, |all, voter| all | voter.disk.knows);
@@ -260,7 +313,7 @@ impl Disks {
             Trust::Vouched(_) => self.has(Flaw::VouchingAdmits),
             _ => trust == Trust::Admitted,
         };
-        if voters.iter().any(refuses) || !self.is_safe_quorum(&voters, is_trusted) {
+        if voters.iter().any(refuses) || !self.is_safe_quorum(&voters, &absent, is_trusted) {
             return None;
         }
         for voter in &mut voters {
@@ -287,9 +340,10 @@ impl Disks {
 
     fn vouch(&self, state: &mut State, index: usize, other: usize, places: Bits) -> Option<()> {
         let (leader, named) = (state.nodes[index].now.clone(), state.nodes[other].now.follows);
+        let absent = state.absent(places);
         let mut quorum = Vec::from_iter(state.among(places));
         if !quorum.iter().all(|it| self.follows(it, &leader))
-            || !self.is_safe_quorum(&quorum, |trust| trust != Trust::Doubted)
+            || !self.is_safe_quorum(&quorum, &absent, |trust| trust != Trust::Doubted)
         {
             return None;
         }
@@ -327,6 +381,9 @@ impl Disks {
         let mut replica = Replica::rebooted(disk, old.follows);
         if self.has(Flaw::TokenProvesAnImage) && !replica.disk.is_blank {
             replica.trust = old.trust;
+        }
+        if self.has(Flaw::OrderOutlivesProcess) {
+            replica.holds = old.holds;
         }
         self.forget(state, index, replica)
     }
@@ -396,6 +453,10 @@ impl Model for Disks {
             }
             self.faults(state, index, steps);
         }
+        if state.orders < self.orders {
+            let is_minority = |set: &Bits| set.count_ones() as usize * 2 < self.voters;
+            steps.extend((1..1 << self.voters).filter(is_minority).map(Step::Presume));
+        }
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
@@ -430,6 +491,7 @@ impl Model for Disks {
                 next.nodes[index].replaced =
                     Some(Replica { successor: old.successor | successor, ..old });
             }
+            Step::Presume(places) => self.presume(&mut next, places)?,
             Step::BringBack(index) => {
                 let old = next.nodes[index].replaced.take()?;
                 self.forget(&mut next, index, old)?;
@@ -460,6 +522,17 @@ impl Model for Disks {
                     .nodes
                     .iter()
                     .any(|it| it.now.lead.is_some() && it.now.trust != Trust::Admitted)
+            }),
+            Property::sometimes("an order elects a leader", |model: &Self, state: &State| {
+                let is_left_out = |it: &Node| it.named_by != 0 && it.now.disk.term == 1;
+                let leads_unadmitted = |it: &Node| {
+                    it.now.lead.is_some() && it.now.trust != Trust::Admitted && it.now.holds != 0
+                };
+                let admitted = state.nodes.iter().filter(|it| it.now.trust == Trust::Admitted);
+                model.orders == 0
+                    || (state.nodes.iter().any(is_left_out)
+                        && state.nodes.iter().any(leads_unadmitted)
+                        && admitted.count() == 0)
             }),
             Property::sometimes(
                 "every node is admitted after the faults",

@@ -22,6 +22,7 @@ const THREE_DISKS: Disks = Disks {
     reboots: true,
     losses: 1,
     replacements: 0,
+    orders: 0,
     at_once: 1,
     losses_show: false,
     flaw: None,
@@ -30,6 +31,7 @@ const FIVE_DISKS: Disks = Disks { voters: 5, terms: 2, losses: 2, at_once: 2, ..
 const REPLACED: Disks = Disks { losses: 0, replacements: 2, reboots: false, ..FIVE_DISKS };
 const REPLACED_AND_LOST: Disks =
     Disks { terms: 2, writes: 1, replacements: 1, reboots: false, ..THREE_DISKS };
+const THREE_PRESUMING: Disks = Disks { terms: 2, writes: 1, orders: 1, ..THREE_DISKS };
 const LANES: Lanes = Lanes { lanes: 2, slots: 2, reboots: 2, flaw: None };
 const COMMIT: Commit = Commit {
     clocks: Clocks::Honest,
@@ -157,6 +159,34 @@ fn a_transfer_and_its_retry_survive_a_deposed_tenure_in_any_order_of_timestamps(
 #[test]
 fn no_deposed_tenure_overdraws_the_payer() {
     Commit { failures: 2, scarce: true, ..OVERLAP }.holds();
+}
+
+#[test]
+fn an_order_to_presume_nodes_lost_loses_no_commit_whatever_forgets_afterwards() {
+    THREE_PRESUMING.holds();
+}
+
+#[test]
+fn orders_that_name_different_nodes_elect_no_two_leaders() {
+    Disks { terms: 3, writes: 0, losses: 0, orders: 2, ..THREE_PRESUMING }.holds();
+}
+
+#[test]
+fn an_order_is_safe_only_if_each_voters_own_process_holds_it_and_its_nodes_count_as_blank() {
+    with(disks::Flaw::OneHolderIsEnough, THREE_PRESUMING).breaks(disks::DURABLE);
+    with(disks::Flaw::OrderOutlivesProcess, THREE_PRESUMING).breaks(disks::DURABLE);
+    let shown = Disks { writes: 0, losses_show: true, ..THREE_PRESUMING };
+    with(disks::Flaw::PresumedIsWhole, shown).breaks(disks::DURABLE);
+    shown.holds();
+}
+
+// `--ignored` gains an order among five voters, and one beside a replaced machine. Off because that takes minutes.
+// Run it after a change to the quorum rule. See journal/presume-lost.md.
+#[test]
+#[ignore = "takes minutes without --release"]
+fn the_largest_models_of_orders_hold() {
+    Disks { losses: 0, orders: 1, ..FIVE_DISKS }.holds();
+    Disks { writes: 0, replacements: 1, losses: 0, terms: 3, ..THREE_PRESUMING }.holds();
 }
 
 // `--ignored` gains models of up to 5,335,190 states, where the others reach 148,371. Off because

@@ -8,22 +8,22 @@ use tally_types::{NodeId, RangeId};
 
 use crate::outages::{Outage, assert_nobody_serves};
 
-const ALICE: u64 = 10;
-const BOB: u64 = 20;
+pub const ALICE: u64 = 10;
+pub const BOB: u64 = 20;
 
-const N1: NodeId = NodeId(1);
-const N2: NodeId = NodeId(2);
-const N3: NodeId = NodeId(3);
-const N4: NodeId = NodeId(4);
-const N5: NodeId = NodeId(5);
+pub const N1: NodeId = NodeId(1);
+pub const N2: NodeId = NodeId(2);
+pub const N3: NodeId = NodeId(3);
+pub const N4: NodeId = NodeId(4);
+pub const N5: NodeId = NodeId(5);
 const N6: NodeId = NodeId(6);
-const ALL: [NodeId; 5] = [N1, N2, N3, N4, N5];
+pub const ALL: [NodeId; 5] = [N1, N2, N3, N4, N5];
 
-fn five_nodes() -> Scene {
+pub fn five_nodes() -> Scene {
     Scene::new(&Layout::plain(5), &[(ALICE, 3), (BOB, 3)])
 }
 
-fn start(world: &mut World, nodes: &[NodeId]) {
+pub fn start(world: &mut World, nodes: &[NodeId]) {
     nodes.iter().for_each(|node| world.start(*node));
 }
 
@@ -32,7 +32,7 @@ fn disk_of(world: &World, node: NodeId) -> tally_range::Disk {
     world.replica(node, RangeId::DIRECTORY).unwrap().disk()
 }
 
-fn assert_paid(mut scene: Scene) {
+pub fn assert_paid(mut scene: Scene) {
     scene.network.heal();
     scene.nodes().into_iter().for_each(|node| scene.start(node));
     scene.verify();
@@ -41,7 +41,7 @@ fn assert_paid(mut scene: Scene) {
 
 /// Nodes 1, 2 and 3 commit, and every node is killed. Returns images of those three from just before the
 /// commit, which nodes 4 and 5 cannot contradict.
-fn pay_unwitnessed(scene: &mut Scene) -> [Disk; 3] {
+pub fn pay_unwitnessed(scene: &mut Scene) -> [Disk; 3] {
     scene.network.cut(&[N1, N2, N3], &[N4, N5]);
     scene.run_for(ms(2000));
     let images = [N1, N2, N3].map(|node| scene.copy_disk(node));

@@ -34,6 +34,7 @@ mod outlasted;
 mod overload;
 mod packets;
 mod placement;
+mod presumed_lost;
 mod pushed_feed;
 mod put_back;
 mod readiness;

@@ -99,7 +99,10 @@ impl Splitter {
     /// The bytes that each part of `frame` has for items, or for a fragment's data. Each repeats the
     /// lists in its sender's credentials.
     fn room(&self, frame: &Frame) -> usize {
-        let lists = frame.credentials.as_ref().map(|it| wire::size(&(&it.met, &it.newest)));
+        let lists = frame
+            .credentials
+            .as_ref()
+            .map(|it| wire::size(&(&it.met, &it.presumed_lost, &it.newest)));
         self.frame_bytes - MAX_HEADER_BYTES - lists.unwrap_or(0)
     }
 }

@@ -63,6 +63,7 @@ impl Node {
             unadmitted: self.replicas.iter().filter(is_unadmitted).count(),
             leaderless,
             silent_voters: self.silent_voters(),
+            presumed_lost: self.host.presumed_lost.report(),
             has_diverged: self.divergence().is_some(),
             stalled: self.replicas.stalled_ranges(&self.host).count(),
             stuck_merges: self.replicas.stuck_merges(&self.host).count(),

@@ -37,8 +37,16 @@ pub(crate) struct Credentials {
     successor: Option<u64>,
     /// See [`tally_range::Meetings::report`].
     pub met: Option<Vec<Process>>,
+    /// See [`tally_range::PresumedLost::report`].
+    pub presumed_lost: Vec<NodeId>,
     /// If the frame has votes, the newest stores that the sender knows of those ranges' other members.
     pub newest: Vec<Successor>,
+}
+
+impl Credentials {
+    pub fn store(&self) -> StoreId {
+        self.mark.store
+    }
 }
 
 /// A store that takes the place of all its node's stores of lower generations.
@@ -97,6 +105,7 @@ impl Identity {
             is_dismissed,
             successor: self.successor_of(to).filter(is_news),
             met: None,
+            presumed_lost: Vec::new(),
             newest: Vec::new(),
         }
     }

@@ -23,7 +23,7 @@ use tally_security::{Permission, Role};
 use tally_types::{Authority, DataRequest, Denial, Failure, Refusal, Request, Response};
 use tokio::sync::Mutex;
 
-use super::Grant;
+use super::{Grant, Holder};
 
 /// A copy of an order may share an entry this old. A client sends copies for about that long.
 const ORDER_AGE: Duration = Duration::from_secs(30);
@@ -96,6 +96,11 @@ impl Caller {
             Role::Admin => 2,
         };
         self.grant.as_ref().map(|_| Authority { rank, is_unconfined: self.tenant.is_none() })
+    }
+
+    /// Whether it has the root token, or the node needs none.
+    pub fn is_root(&self) -> bool {
+        self.grant.as_ref().is_none_or(|grant| grant.holder == Holder::root())
     }
 
     /// Sends a transfer through `gateway`, by way of the action log if it is forced.
@@ -187,36 +192,41 @@ impl Caller {
         nonce: u64,
         gateway: &Client,
     ) -> Result<(), Failure> {
-        let actor = self.actor();
-        // The key may be another operation's.
-        for nonce in [nonce, rand::random()] {
-            let write = DataRequest::Write(Box::new(operation.logging(&actor, nonce)));
-            match gateway.cluster().call(write.into(), Via::Route).await {
-                Ok(Response::Written { refusal: None, .. }) => return Ok(()),
-                Ok(Response::Written {
-                    timestamp,
-                    refusal: Some(Refusal::Mismatch { value, .. }),
-                }) => {
-                    let found = LoggedAction::from_row(timestamp, &value);
-                    if found.is_ok_and(|it| it.operation == *operation) {
-                        return Ok(());
-                    }
-                }
-                Err(
-                    failure @ (Failure::Overloaded | Failure::DiskFull | Failure::ClockUncertain),
-                ) => {
-                    return Err(failure);
-                }
-                // The row may have been written, but the operation has not been begun.
-                _ => break,
-            }
-        }
-        Err(Failure::Unavailable)
+        write_entry(&self.actor(), operation, nonce, gateway).await
     }
 
-    fn actor(&self) -> Actor {
+    /// What the action log says of it.
+    pub fn actor(&self) -> Actor {
         Actor { name: self.name.as_deref().map(String::from), address: self.address.to_string() }
     }
+}
+
+/// Logs an operation, unless it has a row with this `nonce` already.
+pub(super) async fn write_entry(
+    actor: &Actor,
+    operation: &Operation,
+    nonce: u64,
+    gateway: &Client,
+) -> Result<(), Failure> {
+    // The key may be another operation's.
+    for nonce in [nonce, rand::random()] {
+        let write = DataRequest::Write(Box::new(operation.logging(actor, nonce)));
+        match gateway.cluster().call(write.into(), Via::Route).await {
+            Ok(Response::Written { refusal: None, .. }) => return Ok(()),
+            Ok(Response::Written { timestamp, refusal: Some(Refusal::Mismatch { value, .. }) }) => {
+                let found = LoggedAction::from_row(timestamp, &value);
+                if found.is_ok_and(|it| it.operation == *operation) {
+                    return Ok(());
+                }
+            }
+            Err(failure @ (Failure::Overloaded | Failure::DiskFull | Failure::ClockUncertain)) => {
+                return Err(failure);
+            }
+            // The row may have been written, but the operation has not been begun.
+            _ => break,
+        }
+    }
+    Err(Failure::Unavailable)
 }
 
 impl<S: Sync> FromRequestParts<S> for Caller {

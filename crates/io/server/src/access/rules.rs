@@ -86,6 +86,8 @@ pub const OPERATIONS: &[(&str, &str, Permission)] = &[
     ("POST /v1/admin/decommission",                   "Cluster/Decommission",    Administer),
     ("POST /v1/admin/recommission",                   "Cluster/Recommission",    Administer),
     ("POST /v1/admin/drain",                          "Cluster/Drain",           Administer),
+    // And of those, only the root token.
+    ("POST /v1/admin/presume_lost",                   "Cluster/PresumeLost",     Administer),
     ("POST /v1/admin/checksums",                      "Cluster/CompareReplicas", Administer),
     ("POST /v1/admin/tokens",                         "Tokens/CreateToken",      Administer),
     ("GET /v1/admin/tokens",                          "Tokens/ListTokens",       Administer),

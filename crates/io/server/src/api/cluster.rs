@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use tally_client::{AccountId, Cluster, Error, Invalid, NodeId, RangeId, RangeInfo, Via};
 use tally_ledger::{MAX_PAGE, TransferId, actions::Operation, keys};
-use tally_types::{Duty, NodeStatus, Order, Position, Request, Timestamp};
+use tally_types::{Denial, Duty, NodeStatus, Order, Position, Request, Timestamp};
 
 use super::{Api, LONG_TIMEOUT_FACTOR, Result};
 use crate::{access::Caller, advice, proto::*};
@@ -139,6 +139,19 @@ impl Api {
             drained = self.health.drains.add(id).await.is_ok();
         }
         logged(request, drained.then_some(()).ok_or(Error::OutcomeUnknown))
+    }
+
+    pub async fn presume_lost(
+        &self,
+        caller: &Caller,
+        request: PresumeLostRequest,
+    ) -> Result<PresumedLost> {
+        if !caller.is_root() {
+            let reason = "only the root token or a node's certificate may presume nodes lost";
+            return Err(Problem::because(Error::Denied(Denial::Forbidden), reason));
+        }
+        let done = self.health.peers.presume_lost(&request.nodes, caller.actor()).await;
+        done.map_err(|reason| Problem::invalid("nodes", reason))
     }
 
     pub async fn compare_replicas(&self, _: CompareReplicasRequest) -> Result<Comparison> {

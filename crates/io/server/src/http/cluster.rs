@@ -26,6 +26,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(decommission))
         .routes(routes!(recommission))
         .routes(routes!(drain))
+        .routes(routes!(presume_lost))
         .routes(routes!(compare_replicas))
 }
 
@@ -95,6 +96,11 @@ order!(
     "Answers once this node has no leases. It takes none until it is restarted.",
     "/v1/admin/drain",
     drain(DrainRequest) -> Done
+);
+order!(
+    "After a blackout, has ranges go on without nodes that are gone. It needs the root token.",
+    "/v1/admin/presume_lost",
+    presume_lost(PresumeLostRequest) -> PresumedLost
 );
 
 /// Has every replica hash its data up to one timestamp, and compares them.

@@ -58,6 +58,10 @@ pub enum Purpose {
     Members,
     /// The [replicas](tally_node::Status::known_replicas) that the other side has, once.
     Replicas,
+    /// An order to presume nodes lost, which the dialler passes on, and its answer.
+    PresumeLost,
+    /// The same from an operator, who has the certificate of the node that it dials. It gets no hello.
+    Operator,
 }
 
 impl Hello {

@@ -81,11 +81,7 @@ impl Peers {
     }
 
     async fn dial_at(&self, address: &str, to: NodeId, purpose: Purpose) -> io::Result<Connection> {
-        let found = resolve(address).await?;
-        let socket = timeout(HANDSHAKE_TIMEOUT, TcpStream::connect(&found[..])).await??;
-        connection::tune(&socket)?;
-        let mut socket =
-            timeout(HANDSHAKE_TIMEOUT, link::connect(socket, self.identity.as_ref(), to)).await??;
+        let mut socket = connect(address, self.identity.as_ref(), to).await?;
         let own = self.hello(purpose);
         let cluster_id = own.cluster_id;
         self.greet(&mut socket, own).await?;
@@ -184,6 +180,9 @@ impl Peers {
         link::verify(&socket, hello.member.id)?;
         drop(permit);
         let purpose = hello.purpose;
+        if purpose == Purpose::Operator {
+            return self.answer_operator(hello, socket).await;
+        }
         let own = self.hello(purpose);
         let path = self.meet(hello, own.cluster_id);
         // Even a node that is refused gets a hello, so that it can tell its operator.
@@ -207,12 +206,22 @@ impl Peers {
                 let replicas = self.inbox.status().await.unwrap_or_default().known_replicas;
                 path.attach(socket)?.1.send_all(stream::iter([Sent::now(replicas)])).await
             }
+            Purpose::PresumeLost => self.answer_order(path.attach(socket)?).await,
+            Purpose::Operator => unreachable!("it has been answered"),
             Purpose::Calls => {
                 let sessions = self.sessions.clone();
                 (self.call_runtime)().spawn(serve_gateway(path, socket, sessions)).await?
             }
         }
     }
+}
+
+/// Connects to the node `to`. No hello has passed yet.
+pub(super) async fn connect(address: &str, me: Option<&Identity>, to: NodeId) -> io::Result<Link> {
+    let found = resolve(address).await?;
+    let socket = timeout(HANDSHAKE_TIMEOUT, TcpStream::connect(&found[..])).await??;
+    connection::tune(&socket)?;
+    timeout(HANDSHAKE_TIMEOUT, link::connect(socket, me, to)).await?
 }
 
 /// Serves another node's gateway, which has checked the calls already.

@@ -88,6 +88,49 @@ impl Nemesis<'_> {
         victims.into_iter().for_each(|node| self.apply(FaultEnd::Restart(node)));
     }
 
+    /// A minority falls behind, and then all machines reboot but some that are cut off. As many are presumed lost or
+    /// rolled back as may be, from among those that were ahead. Later faults find the order still held.
+    pub(super) fn presume_lost(&mut self, victim: NodeId) {
+        if !self.prepare_to_replace() {
+            return;
+        }
+        let minority = u64::from(self.layout.voters - 1) / 2;
+        let others = self.world.nodes().into_iter().filter(|node| *node != victim);
+        let mut survivors = self.rng.shuffled(others);
+        let mut lost = vec![victim];
+        lost.extend(survivors.drain(..self.rng.between(0..=minority - 1) as usize));
+        let (behind, ahead) = survivors.split_at(minority as usize);
+        self.world.network.cut(behind, &[ahead, &lost].concat());
+        self.wait(ms(200));
+        let forgetful = &ahead[..minority as usize - lost.len()];
+        let images = Vec::from_iter(forgetful.iter().map(|it| (*it, self.world.copy_disk(*it))));
+        let lag = self.rng.up_to(ms(2000));
+        self.wait(lag);
+
+        for node in self.world.nodes() {
+            if !lost.contains(&node) || self.rng.chance(0.5) {
+                self.world.cut_power(node);
+            }
+        }
+        self.world.network.heal();
+        self.world.network.cut(&lost, &survivors);
+        images.into_iter().for_each(|(node, image)| self.swap_disk(node, image, false));
+        self.end_all_faults();
+        survivors.iter().for_each(|node| self.world.start(*node));
+        for share in [0.8, 1.0] {
+            let pause = self.rng.up_to(ms(1500));
+            self.wait(pause);
+            let holders =
+                Vec::from_iter(survivors.iter().copied().filter(|_| self.rng.chance(share)));
+            self.world.presume_lost(&holders, &lost);
+            self.world.presume_lost(&lost, &survivors[..lost.len()]);
+        }
+        let alone = self.rng.up_to(ms(4000));
+        self.wait(alone);
+        self.schedule_end(ms(5000), FaultEnd::HealPartition);
+        lost.into_iter().for_each(|node| self.schedule_end(ms(5000), FaultEnd::Start(node)));
+    }
+
     /// Returns false if no store can be spared.
     fn prepare_to_replace(&mut self) -> bool {
         self.lost_disks.retain(|node, _| !self.world.is_restored(*node));
