@@ -289,6 +289,7 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [412](bug-412-stored-padded-captures.md): a hold with many padded captures, which an earlier release stored, took a node beyond its memory
 - [467](bug-467-leap-second-and-manifest.md): a leap second's announcement, and RocksDB's manifest
 - [500](bug-500-repair-leaves-damage.md): a start that repaired the log left damage behind
+- [620](bug-620-unsynced-flush-on-full-disk.md): a start on a full disk trusted a flush that was never synced
 
 ## The libraries and the Rust client
 

@@ -4,7 +4,7 @@ A volume is a loop-mounted file. A cut is the shutdown ioctl that does not flush
 remount, so the kernel itself drops what was not synced. That needs root; the mounts are private, and go with the script.
 `Rig(fs=None)` uses plain directories, and needs no privilege.
 """
-import base64, ctypes, fcntl, functools, http.client, json, mmap, os, random, re, shutil, signal, socket, ssl, struct, subprocess, sys, tempfile, threading, time
+import base64, contextlib, ctypes, fcntl, functools, http.client, json, mmap, os, random, re, shutil, signal, socket, ssl, struct, subprocess, sys, tempfile, threading, time
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 from lab import BINARY as BINARY  # A case sets it to run another release.
@@ -19,6 +19,17 @@ def sh(*command):
     if done.returncode:
         undecided(f"{command}: {done.stderr[-300:]}")
     return done.stdout.strip()
+
+
+def fill(path: str) -> None:
+    """Takes all that is free, even what the file system keeps for root."""
+    with contextlib.suppress(OSError), open(f"{path}/filler", "ab") as filler:
+        step = 1 << 26
+        while step >= 4096:
+            try:
+                os.posix_fallocate(filler.fileno(), os.fstat(filler.fileno()).st_size, step)
+            except OSError:
+                step //= 4
 
 
 def free_port(taken=set()):

@@ -21,22 +21,11 @@ import time
 from collections.abc import Callable, Iterator
 
 from lab import Lab, broken, holds, transfer, undecided, until
-from rig import Books, Node, Rig
+from rig import Books, Node, Rig, fill
 from steps import CONTROL, PART, Json, must
 
 RESUME_S = 3
 SETTINGS = {"disk_reserve_mib": 0} if CONTROL else {}
-
-
-def fill(path: str) -> None:
-    """Takes all that is free, even what the file system keeps for root."""
-    with contextlib.suppress(OSError), open(f"{path}/filler", "ab") as filler:
-        step = 1 << 26
-        while step >= 4096:
-            try:
-                os.posix_fallocate(filler.fileno(), os.fstat(filler.fileno()).st_size, step)
-            except OSError:
-                step //= 4
 
 
 @contextlib.contextmanager

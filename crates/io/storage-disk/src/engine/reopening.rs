@@ -88,6 +88,10 @@ impl<D> Reopening<D> {
         }
     }
 
+    pub fn is_read_only(&self) -> bool {
+        self.is_read_only.load(Relaxed)
+    }
+
     pub fn read<T>(&self, read: impl FnOnce(&D) -> Result<T>) -> Result<T> {
         read(self.db.read().as_ref().ok_or_else(|| Error::Io("the engine has failed".into()))?)
     }
@@ -109,13 +113,13 @@ impl<D> Reopening<D> {
     }
 
     fn try_write(&self, bytes: u64, write: &impl Fn(&D) -> Result<()>) -> Result<()> {
-        if self.is_read_only.load(Relaxed) {
+        if self.is_read_only() {
             probe(&self.dir, bytes + OPENING_BYTES).map_err(io_error)?;
             self.reopen()?;
         }
         probe(&self.dir, bytes).map_err(io_error)?;
         self.read(|db| {
-            if self.is_read_only.load(Relaxed) {
+            if self.is_read_only() {
                 return Err(io_error(Errno::NOSPC.into()));
             }
             let written = write(db);

@@ -6,7 +6,14 @@
 //! far for its key, and those before it go in the same way. So RocksDB never reads a block of its own
 //! accord, which matters because it takes no more writes once it has met a bad one.
 
-use std::{path::Path, thread, time::Duration};
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::Path,
+    thread,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -23,7 +30,7 @@ use tally_system::{
 
 use super::{
     reopening::{Mode, Reopening},
-    spares::Spares,
+    spares::{Spares, manifests},
 };
 use crate::{
     format, io_error,
@@ -72,7 +79,7 @@ impl RocksStore {
     /// No append may be larger than about `append_bytes`.
     pub fn open(dir: &Path, cache_bytes: usize, append_bytes: usize) -> Result<Self> {
         let mut spares = Spares::repair(dir).map_err(io_error)?;
-        let (marker, _) = SyncMarker::open(dir)?;
+        let (marker, marked) = SyncMarker::open(dir)?;
         let db = Reopening::new(dir, move |dir, mode| {
             Database::open(dir, mode, cache_bytes, append_bytes)
         })?;
@@ -80,6 +87,11 @@ impl RocksStore {
             spares.update(&opened.db);
             Ok(opened.saved)
         })?;
+        // The log will be truncated on the strength of what RocksDB has found, which a killed process may have left in
+        // the page cache. Opening it for writing makes that durable.
+        if db.is_read_only() && marked.is_none_or(|marked| marked.count < saved) {
+            sync_manifests(dir).map_err(io_error)?;
+        }
         let (saved, spares) = (Mutex::new((saved, marker)), Mutex::new(spares));
         Ok(Self { db, is_open: Mutex::new(true), saved, spares, unremoved: Mutex::default() })
     }
@@ -273,6 +285,17 @@ pub fn peek_at_manifest(dir: &Path) -> Result<Option<Vec<u8>>> {
     db.get(count_manifests(&db, 0)?.to_be_bytes()).map_err(engine_error)
 }
 
+/// Makes RocksDB's manifests durable. Each is written over with its own bytes, since a sync that has failed leaves
+/// nothing for the next one to write.
+fn sync_manifests(dir: &Path) -> io::Result<()> {
+    for name in manifests(dir)? {
+        let file = File::options().write(true).open(dir.join(&name))?;
+        file.write_all_at(&fs::read(dir.join(name))?, 0)?;
+        file.sync_all()?;
+    }
+    File::open(dir)?.sync_all()
+}
+
 fn key(table: u64, block: u32) -> [u8; 12] {
     let both = (u128::from(table) << 32 | u128::from(block)).to_be_bytes();
     *both.last_chunk().expect("it has sixteen bytes")
@@ -380,8 +403,6 @@ fn engine_error(error: rocksdb::Error) -> Error {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
-
     use super::*;
 
     #[test]

@@ -135,7 +135,8 @@ impl Spares {
     }
 }
 
-fn manifests(dir: &Path) -> Result<Vec<String>> {
+/// The names of RocksDB's manifests.
+pub fn manifests(dir: &Path) -> Result<Vec<String>> {
     let names = fs::read_dir(dir)?.map(|file| Ok(file?.file_name().to_string_lossy().into_owned()));
     let mut names = names.collect::<Result<Vec<_>>>()?;
     names.retain(|name| name.starts_with("MANIFEST-"));
