@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the figures of docs/measurements/scale.md from the summaries in benchmarks/results/scale.
+"""Draws the figures of journal/scale-history.md from the summaries in benchmarks/results/scale.
 
     benchmarks/plot-scale.py
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Reproduces the figures in docs/measurements/benchmarks.md. Founds one lab, runs the cases in it in order,
+# Reproduces the figures in journal/earlier-benchmarks.md. Founds one lab, runs the cases in it in order,
 # prints a line for each, and removes the lab. Needs jq, pgrep, and `make build` first.
 set -euo pipefail
 
@@ -41,7 +41,7 @@ USAGE
 }
 
 # SECURE and WATCHED gain figures for a cluster as it is really run. At 100,000 transfers a second,
-# TLS cost about 5% of CPU, and monitoring nothing that showed (docs/measurements/benchmarks.md).
+# TLS cost about 5% of CPU, and monitoring nothing that showed (journal/earlier-benchmarks.md).
 # They are off so that runs compare with the published ones. Turn them on to size a real cluster.
 # See journal/security.md and journal/watching.md.
 tallydb=${TALLYDB:-target/release/tallydb}

@@ -170,6 +170,8 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [the-generators-tail.md](the-generators-tail.md): the part of the p99 that was the benchmark's own
 - [where-the-time-goes.md](where-the-time-goes.md): the main job against the hardware's limit
 - [the-second-table.md](the-second-table.md): the same after the new log, engine and turns, with each change's gain
+- [the-third-table.md](the-third-table.md): the same after lists of commits, tapes and long turns
+- [earlier-benchmarks.md](earlier-benchmarks.md): what the manual reported before that, with the costs of the archive, TLS and ids
 - [benchmark-history.md](benchmark-history.md): five nodes, from the first commit that did the whole job
 - [forty-machines.md](forty-machines.md): what ten separate machines showed, and the questions left for forty
 - [ten-and-forty.md](ten-and-forty.md): whether the rate grows with machines, and what limits it

@@ -492,10 +492,43 @@ standard:210000 tps=209279 failed=0+0 commit=9.7/24.6/47.4 read=16.8/73.3 us=93.
 
 ## 47733e2 against 1053b3a
 
-[The benchmarks page](../docs/measurements/benchmarks.md#against-010) has the method and the table, and [47733e2.txt](../benchmarks/results/47733e2.txt) the runs.
+[The benchmarks page](earlier-benchmarks.md#against-010) has the method and the table, and [47733e2.txt](../benchmarks/results/47733e2.txt) the runs.
 Each high rate had 30 s in a new lab, where those of 60496bf had 8 s each in one lab, so the two tables do not compare.
 
 - **The target was missed.** At 200,000 a second the p99 was 47, 70 and 63 ms, and 1053b3a's was 49, 61 and 53. Less CPU and a lower median did not shorten the tail, and a replica writes 16% more.
 - **300,000 was worse than 350,000** in every run: 478, 178 and 642 ms, against 100, 98 and 115. The host's wait can explain only the third. 350,000 was the first heavy case of a run and 300,000 the third,
   which fits [a disk that slows after some 20 GB](long-runs.md#it-is-the-disk). That is a guess: these runs did not watch the disk. If it is right, the figures at 350,000 are those of a rested disk. The order should have been rotated.
 - **Some figures of `benchmarks/moving_in.py` were lost.** Only its last seven lines were kept, and at the larger size the import's progress pushed out those of the batches and the digest.
+
+## Against PostgreSQL, on 075fa8f
+
+PostgreSQL 15.18 and TallyDB 075fa8f, 100,000 accounts, 10 s at each rate, three runs of the
+command. The machine's 32 cores and its disk were shared with other work, at a load average of 41
+to 64. That hurts both, and most of all a row lock that is held across a sync. Expect better of both
+on an idle machine.
+
+| Offered/s | | Answered/s | Commit p50, ms | Commit p99, ms | Read p99, ms | CPU per transfer, µs |
+|---|---|---|---|---|---|---|
+| 500 | PostgreSQL | 501, 504, 495 | 2.5, 5.0, 4.4 | 19.1, 64, 32 | 2.6, 1.9, 3.2 | 2415, 2380, 2509 |
+|  | PostgreSQL, spread | 503, 515, 507 | 2.4, 1.8, 2.0 | 9.9, 6.0, 13.4 | 2.3, 0.7, 2.1 | 2251, 2811, 2469 |
+|  | **TallyDB** | 500, 499, 500 | 9.5, 14.4, 9.6 | 30, 50, 40 | 14.0, 26, 16.6 | 5224, 3698, 5040 |
+| 2,000 | PostgreSQL | 2000, 1130, 1246 | 2.3, 2011, 1038 | 164, 4235, 3578 | 2.6, 3.5, 4.0 | 1827, 1709, 2030 |
+|  | PostgreSQL, spread | 2000, 2007, 1978 | 2.5, 2.0, 2.4 | 18.8, 27, 26 | 3.8, 1.2, 3.8 | 1673, 1876, 1628 |
+|  | **TallyDB** | 1998, 1996, 1994 | 9.7, 16.1, 14.7 | 28, 38, 38 | 21, 39, 37 | 2064, 1364, 1424 |
+| 10,000 | PostgreSQL | 2056, 1187, 959 | 4451, 4529, 4997 | 7757, 8572, 8836 | 4.7, 24, 11.5 | 2644, 2718, 3065 |
+|  | PostgreSQL, spread | 5990, 5816, 5190 | 1908, 1886, 2129 | 3920, 3990, 4562 | 8.7, 8.5, 13.1 | 1216, 1265, 1260 |
+|  | **TallyDB** | 9989, 9982, 9985 | 10.1, 18.3, 17.9 | 19.5, 42, 57 | 23, 54, 62 | 547, 397, 389 |
+
+CPU is that of all five servers, with the reads and audits in it. Where PostgreSQL fell behind, its
+latency is the backlog's, and its CPU figure is too high, since it went on serving every read.
+
+- **At a low rate PostgreSQL is better:** a median commit of 2 to 5 ms against 10 to 14, quicker
+  reads, and less CPU. It has no commit wait and no zones to cross, and TallyDB has a fixed cost of
+  leases, clocks and small batches.
+- **PostgreSQL stopped at 1,000 to 2,000 transfers a second.** The merchant's row is locked until
+  the standbys have synced, so 30% of the transfers go one at a time. We had guessed 3,000.
+- **With the hot accounts spread over 64 rows each, it reached 5,000 to 6,000.** That is the usual
+  remedy, and it gives up one running balance and a simple overdraft check on those accounts.
+- **TallyDB answered all 10,000,** for about a third of the CPU per transfer of PostgreSQL's best.
+  That is the highest rate that was offered here, and not its limit. Its p99 was over 50 ms in some
+  runs.

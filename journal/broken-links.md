@@ -63,7 +63,7 @@ was free to give them back, each time stopping a range for several trips along t
 | After, 35,000 a second | 24, 22, 19 | 23, 46, 18 | **64, 93,** 25 | 23, 22, 20 |
 
 The price is that both ends of a link that stays broken are left out of balancing. I did not find the cause of the two slow bridges.
-[drills.md](../docs/measurements/drills.md#failover-and-broken-links) has three more runs.
+[drills.md](drill-history.md#failover-and-broken-links) has three more runs.
 
 ## What it took besides
 

@@ -73,7 +73,7 @@ No request failed in a failover. In all runs but the first, 1,400 to 6,400 trans
 [a cause of such refusals](restart-time.md#refusals-as-a-node-comes-back) was removed.
 
 With no fault, no lease was lost in three runs of 70 s at 65,000 a second and one of 60 s at 80,000, with transfers as slow as 796 ms, and 0.06% refused in two of them. At the end of each the lease was
-still 0.4 s. I have not measured an idle node again. [drills.md](../docs/measurements/drills.md#failover-and-broken-links) has later runs on quiet machines, and of ten minutes.
+still 0.4 s. I have not measured an idle node again. [drills.md](drill-history.md#failover-and-broken-links) has later runs on quiet machines, and of ten minutes.
 
 ## Wrong guesses
 

@@ -2,7 +2,7 @@
 
 **Decision.** Borrow separate machines only for the questions below: first ten and their load machines, and then forty, once.
 
-**Status.** Ten machines ran. **The forty did not, so the questions are still open.** Ten nodes of 05fafd51 carried 500,000 transfers a second for 15 s, at a commit p99 of 51 ms. The switch `--no-relays` and the changes to the checker that are described below were never released.
+**Status.** Ten machines ran, and the forty only [later](ten-and-forty.md). Ten nodes of 05fafd51 carried 500,000 transfers a second for 15 s, at a commit p99 of 51 ms. The switch `--no-relays` and the changes to the checker that are described below were never released.
 
 ## What one machine cannot say
 

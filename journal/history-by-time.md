@@ -84,7 +84,7 @@ keep and no reads. One filter for the whole store would be flat, but it would ha
 
 ## On five nodes
 
-The figures are in [the benchmarks](../docs/measurements/benchmarks.md#storage). Over ten minutes at 200,000 a second on 21e73ea, a transfer kept 67 bytes and wrote 316, against
+The figures are in [the benchmarks](earlier-benchmarks.md#storage). Over ten minutes at 200,000 a second on 21e73ea, a transfer kept 67 bytes and wrote 316, against
 about 180 and 930 before. Storage took 21.4 µs. On the way to 122 million transfers, the servers' CPU rose 4.5% from the first three minutes to the last three. The longest
 audit took 2.0 s, which misses the target of 1 s; in runs of 12 s at that rate none took more than 0.6 s at ε = 4 ms.
 

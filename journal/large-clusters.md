@@ -3,7 +3,7 @@
 **Decision.** Placement plans on a thread of its own, with its own copy of the range table, and plans further than nodes can go at once. The directory leader starts each queued move when its two nodes have room.
 Nothing that it does often reads every range.
 
-**Status.** In use. [scale.md](../docs/measurements/scale.md#placement-at-60000-ranges) has today's figures.
+**Status.** In use. [scale.md](scale-history.md#placement-at-60000-ranges) has today's figures.
 
 **Prior art.** The waiting operators and store limits of TiKV's Placement Driver.
 

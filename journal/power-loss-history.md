@@ -39,3 +39,23 @@ The pause cost so much because two nodes had not yet caught up after the partiti
 [a bug](bugs/early.md). On `dfa6401`, which fixes it, the slowest commit through the pause took 1.5 s.
 A node's return should cost nothing, but still took up to 1.5 s there, and caused some refusals.
 With slow disks, the hostile mix took 10 s or more to work off the backlog of a whole restart.
+
+## The runs of 5ed27a7, and on one machine
+
+The summaries, with each second's figures, are in
+[results/power-loss](../benchmarks/results/power-loss). The newest runs are of commit 5ed27a7. They
+took 190 and 110 s, on 8-core machines with no delay added between them. After each restart of all
+five, commits resumed within about 3 s. One cut on all five came while they were recovering, one
+while two were cut off, and one while two were already down.
+
+| Run | Cuts on a minority | On all five | Commits checked | Balances checked | Verdict | Replicas |
+|---|---|---|---|---|---|---|
+| Standard mix, 20,000 a second, and a disk emptied 5 s before one of the cuts on all five | 4 | 5 | 3,794,250 | 17,245,713 | kept | alike in all 36 ranges |
+| Hostile mix, 5,000 a second, slow disks | 2 | 3 | 448,503 | 3,168,013 | kept | alike in all 57 ranges |
+
+| Flags, on commit ed3e34b | Cuts | Transfers | Verdict |
+|---|---|---|---|
+| None | 33 | 184,420 | kept |
+| `--snapshots`: nodes are emptied, and lose power as they catch up | 12 | 53,880 | kept |
+| `--archive`: the archive loses power too | 16 | 69,140 | kept |
+| **Control,** `--control`: syncs do nothing for about a second | 1 | | **broken:** 200 of 200 balances were wrong |

@@ -224,3 +224,91 @@ What is still wrong, or not shown:
 - **A cold start of everything still has each node fetch all 20,000 routes,** though now from each other. That took the directory from 11 million
   routes to 1.4, but tripled its calls, and the last requests wait half a second longer.
 - The run on 400 nodes has a twenty-fifth of the design load, and 400 clients in place of 5,000.
+
+## A zone that is away
+
+Twenty-five nodes on one shared machine held 501 ranges, under 200 transfers a second with their reads. Each zone in turn was killed for 45 s, and watched for 45 s more
+after its return. This is one run of `benchmarks/placement.py outage`.
+
+| Zone away | None | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|---|
+| Replicas moved, where a zone holds 501 | 15 | 35 | 5 | 20 | 5 | 5 |
+
+A range that changes its cell for balance moves five. [The journal](zone-outages.md) has the design.
+
+## One replica's move
+
+`benchmarks/placement.py move` sends a replica back and forth between two nodes that claim 8 cores and 8 GiB each, with 16 cores of one machine and a shared disk. The time
+runs from the order to its answer. The receiver's engine writes at most 201 MB/s, to protect its log.
+
+| Load | Replica | Four moves | Commit p99 meanwhile; with no move |
+|---|---|---|---|
+| None | 483 MB | 127 to 135 MB/s | |
+| `--accounts 7000000 --rate 20000`, all on that range | 340 to 368 MB | 74 to 123 MB/s | 42 ms; 12 ms |
+
+No transfer failed. [The journal](snapshot-speed.md) says where the time goes.
+
+## Placement at 60,000 ranges
+
+    cargo run --release -p tally-directory --example large_cluster
+
+This runs the real directory leader in a model of 400 nodes and 60,000 ranges. The model copies any replica in 60 ms, so these times are **placement's alone**. It is one run, on a shared machine.
+
+| Until | Time in the model |
+|---|---|
+| A hot key has its own range | 2.4 s |
+| A dead node's 750 replicas are rebuilt, once it is given up | 7.2 s |
+| It is back, and has 90% of its share | 21 s |
+| Five new nodes have 80% of their share | 31 s |
+| A decommissioned node is empty | 6.4 s |
+
+The longest stall of the node's thread was 8.6 ms of real time during the repair, and 16 ms while a node left. A new directory leader had one of 58 ms, so the aim of 10 is missed in those two.
+A round of placement took up to 340 ms, on its own thread.
+
+## What was still short on those builds
+
+- **A replica moves at about 130 MB/s, and the aim was 400.** A node's 37 GB would take five minutes to go to one other node. Only a faster limit on the engine's writes
+  would change that much, and its cost to commits was not measured.
+- **A zone that is away for longer than its peers' logs reach, which is 2 GiB on each, is sent whole snapshots.** Its replicas stay where they are, but are all copied.
+- **A node four times the size of the rest leaves load up to 20% from even,** in placement's own
+  scenarios, which aim for 15%.
+  [Cells cannot do better](placement.md#other-things-learned).
+- **The largest store was 13 GB on each node,** where 3 TB on 400 nodes would be 37 GB. The disks
+  had 24 GB free. On an earlier build a compaction filled three of them. Compaction has changed
+  since, but still took 8 GB of one disk for a while.
+- **An earlier build collapsed on such a store,** because placement gave most leases to its slowest
+  node. In another run a node under repair held leases while it stalled for 90 s, for a reason that
+  was not found. Such nodes now take no more leases, but that has not been put to the same test.
+
+## The commands of these runs
+
+The runs above were started by hand, with [`benchmarks/host.sh`](../benchmarks/host.sh). Every load machine had
+the same command and its own `--zone`, one with `--listen 0.0.0.0:7405` and the rest with `--join HOST:7405`:
+
+    tallydb bench --address A:7401,... --machines 10 --threads 2 --tick 2ms --seed 1 \
+        --workload uniform --accounts 12000000 --rate 800000 --warmup 4 --seconds 10 --json
+
+    tallydb bench --address A:7401,... --machines 9 --threads 2 --tick 7ms --seed 2 \
+        --accounts 60000000 --clients 5000 --rate 150000 --warmup 40 --calm 60 --seconds 190 --json
+
+The runs on 80 nodes with 5,000 clients were like the second, with
+`--accounts 12000000 --seconds 65` and no warm-up, after one with `--ranges 7700`. The first run of
+each kind of traffic had 15 to 30 s of warm-up, for placement. ε was raised by restarting the time
+proxies with `UNCERTAINTY=249ms`; the other faults were signals. The 400 nodes had
+`--cores 2 --memory-mib 4096`, and the others `--memory-mib 8192`.
+
+## What would break first at 4,000 nodes
+
+Reasoned, not measured; the largest real cluster had 400 nodes. In the order that they would be met:
+
+1. **There are 1,023 lanes of timestamps,** and so as many node ids.
+2. **Every node talks to its whole zone, and keeps every route.** At 4,000 each call would be a
+   packet, and a hot account's replicas would each hear from 800 peers. Calls need a third level of
+   relays. A client fetches 256 routes a second, so would go by way of an extra node for its first
+   quarter of an hour.
+3. **The directory is one thread of one node.** It takes a report from every node each second, and
+   one run of placement took 11 to 17 ms for 20,000 ranges (recorded in 813e51b). Ten times that
+   would stall its node.
+4. **Every node asks every time server five times a second.** That is 20,000 questions each. Give
+   each group of nodes its own time proxies.
+5. **An audit is driven by one client**, 64 ranges at a time, so it takes longer as ranges multiply.

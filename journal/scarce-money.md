@@ -134,7 +134,7 @@ turned `hovering` into `--apart`. A range now reports a contended payer by the p
 Three runs also had one stall of 300 to 400 ms, about as long as an intent waits before it asks for its decision. I guessed that a decision was lost as a
 lease moved, and had a closed row ask after 40 ms. Such stalls went on, so that was not kept, and their cause is unknown.
 
-[drills.md](../docs/measurements/drills.md#scarce-money) has the figures on real nodes.
+[drills.md](drill-history.md#scarce-money) has the figures on real nodes.
 
 ## What is left
 

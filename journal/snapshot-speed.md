@@ -2,7 +2,7 @@
 
 **Decision.** A large snapshot is divided into up to eight parts, which are read, sent and staged at once, and whose runs are joined in the end. Both nodes slow it down while their own commits suffer.
 
-**Status.** In use. [scale.md](../docs/measurements/scale.md#one-replicas-move) has today's figures.
+**Status.** In use. [scale.md](scale-history.md#one-replicas-move) has today's figures.
 
 **Prior art.** TCP's additive increase and multiplicative decrease.
 

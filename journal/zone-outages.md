@@ -3,7 +3,7 @@
 **Decision.** A zone that falls silent is waited for much longer than a node is, unless that leaves a range with a bare majority. The directory stores which zone has the anchors,
 which nodes were given up, and how long each outage has lasted.
 
-**Status.** In use. [scale.md](../docs/measurements/scale.md#a-zone-that-is-away) has today's figures.
+**Status.** In use. [scale.md](scale-history.md#a-zone-that-is-away) has today's figures.
 
 **Prior art.** Ceph's `mon_osd_down_out_subtree_limit`, above which a failed part of the cluster is not rebuilt unasked.
 

@@ -76,7 +76,7 @@ The older tests of repair by peers now delete the second copies first, so that t
 
 The log is written twice, and takes twice the space: about 512 MiB more on a busy node. A start reads all of the log,
 and writes the newest files once more. Each table file has a spare of up to 20 KiB. In one run of 1.5 million transfers, a node's mirror took 204 MiB, of the 840 MiB or so that it wrote.
-[Measured together with the other fixes](../../docs/measurements/benchmarks.md#what-the-fixes-of-bugs-cost) at commit 63b4100, a replica writes 470 bytes for a transfer in place of 295
+[Measured together with the other fixes](../earlier-benchmarks.md#what-the-fixes-of-bugs-cost) at commit 63b4100, a replica writes 470 bytes for a transfer in place of 295
 at 200,000 transfers a second.
 
 Each batch has eight more bytes, and each of the engine's flushes about three more syncs, off the path of commits. A start reads the newest log files twice more. A process that has opened

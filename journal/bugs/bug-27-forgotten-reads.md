@@ -84,7 +84,7 @@ down during the read. They fail again without the ceiling.
 - Once the directory has been revived, a node with a new id waits for a roll call too.
 - Reports, their responses and the store's record each have more fields.
 
-The ceiling was not timed alone on real processes, but [the benchmarks](../../docs/measurements/benchmarks.md#what-the-fixes-of-bugs-cost) have what all the fixes cost together.
+The ceiling was not timed alone on real processes, but [the benchmarks](../earlier-benchmarks.md#what-the-fixes-of-bugs-cost) have what all the fixes cost together.
 
 ## Tried and failed
 

@@ -32,7 +32,7 @@ The planted bug `ServePastLease` now skips the check and the ceiling too, since 
 
 Each strong read takes one more round trip, to the nearest majority. In the simulator, with 1 ms between machines, a balance took
 2.1 ms and now takes 4.3 ms. Each turn with reads costs a range a small message to and
-from each voter. [Measured together with the other fixes](../../docs/measurements/benchmarks.md#what-the-fixes-of-bugs-cost) at commit 63b4100, the median read went from
+from each voter. [Measured together with the other fixes](../earlier-benchmarks.md#what-the-fixes-of-bugs-cost) at commit 63b4100, the median read went from
 2.1 to 4.6 ms at 5,000 transfers a second, and from 3.9 to 11.8 ms at 200,000, with nothing refused.
 A leaseholder that is cut off stops answering strong reads at once, and not when its lease ends.
 

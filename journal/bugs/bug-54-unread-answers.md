@@ -99,7 +99,7 @@ so a small node does without them. `tests/faults/large_reads.py` gives the highe
 | 960 sessions that each read 1 MiB and stay | 407 | 140 |
 
 **Cost.** A long key or value has 16 more bytes, and its copies count references. The node's thread takes a lock a few times each turn, and a small node has more page faults. None of that was timed alone.
-[Measured together with the other fixes](../../docs/measurements/benchmarks.md#what-the-fixes-of-bugs-cost) at commit 63b4100, the budgets refused nothing at 200,000 transfers and 930,000 small reads a second.
+[Measured together with the other fixes](../earlier-benchmarks.md#what-the-fixes-of-bugs-cost) at commit 63b4100, the budgets refused nothing at 200,000 transfers and 930,000 small reads a second.
 There the threads that serve clients took 15.6 µs for a transfer with its reads, against 16.4 before any fix, and at 100,000 a second 28.7 against 28.3.
 At 5,000 they took 224 against 131, but the other busy threads took more too, probably because of [the log's syncs](bug-102-damaged-framing-costs-a-store.md#cost).
 Large reads are `overloaded` sooner.

@@ -82,7 +82,7 @@ pub struct Config {
     // Gains encryption and access control, a gain that was not measured. Off because it needs
     // certificates that only an operator can issue. It cost 1.8% more CPU on average
     // (journal/security.md), and about 5% at 100,000 transfers a second
-    // (docs/measurements/benchmarks.md). Turn it on for every real cluster.
+    // (journal/earlier-benchmarks.md). Turn it on for every real cluster.
     #[arg(long, env = "TALLYDB_CERTS", value_name = "DIR")]
     pub certs: Option<PathBuf>,
     /// The hash, from `tallydb token root`, of a token that this node takes for an admin's without
@@ -151,7 +151,7 @@ pub struct Config {
     /// The same on every node, and for good [default: keep it all on the nodes].
     // Gains disk: a node's engine grew by 6.3 bytes a transfer, and not 72. Off because it needs a
     // store that all nodes share, and cannot be undone. With an age of 10 s, it and one consumer of
-    // the feed together cost 35 to 36% more CPU (docs/measurements/benchmarks.md). Turn it on
+    // the feed together cost 35 to 36% more CPU (journal/earlier-benchmarks.md). Turn it on
     // before history outgrows the disks. See journal/archive.md.
     #[arg(long, env = "TALLYDB_ARCHIVE", value_name = "URL")]
     pub archive: Option<String>,

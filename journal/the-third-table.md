@@ -1,0 +1,40 @@
+# Where the time goes: the third table
+
+This follows [the second](the-second-table.md). It is again five nodes and the generator on one virtual machine with 32 AMD EPYC cores and one disk. [Separate machines](ten-and-forty.md) have an entry of their own.
+
+The alternating runs against 2fc6029d have not been made yet.
+
+## On the way
+
+These builds had no LTO. Each row is one run of 10 to 20 s, on one of two hosts, so none counts as a gain. Nothing failed, and every run was verified.
+
+| Build | Offered/s | Commit p50, p99, ms | µs | The node's thread (its share of a core), tenures, sessions, frames, engine | Steal |
+|---|---|---|---|---|---|
+| 2fc6029d | 200,000 | 21.6, 47 | 76.9 | | 1.6 |
+| | 250,000 | 28.9, 147 | 67.1 | | 0.4 |
+| | 300,000 | 22.4, 95 | 56.4 | | 0.1 |
+| 6fed48ff, before this work | 400,000 | 31.8, 83 | 40.2 | 10.0 (83%), 7.7, 7.6, 3.8, 4.4 | 1.7 |
+| 140b3681: lists of commits, steps as bytes, tapes and fixed rows | 500,000, twice | 24.8, 64; 26.4, 51 | 32.2, 34.3 | 8.0 (86%), 6.3, 7.3, 2.4, 3.0 | 0.05 |
+| The same with long turns | 500,000 | 33.9, 47 | 29.6 | 5.9 (61%), 7.2, 6.9, 1.5, 3.2 | 0.1 |
+| | 650,000 | 53.9, 127 | 27.8 | 4.6 (63%), 7.8, 5.3, 1.2, 3.2 | 0.01 |
+| 854b38cf: the packed client too | 500,000 | 25.8, 52 | 33.2 | 8.2 (86%), 6.8, 7.1, 2.6, 3.1 | 0.7 |
+| 90125bd5 | 450,000 | 31.0, 60 | 33.8 | 8.4 (77%), 7.3, 7.1, 2.7, 3.3 | 3.1 |
+| | 500,000 | 23.1, 38 | 30.6 | 7.4 (77%), 6.5, 6.7, 2.4, 2.8 | 0.2 |
+
+- **2fc6029d's own limit is about 200,000 a second,** or a little less.
+- The packed client took the generator from 7.8 cores to 6.2 at 500,000 a second. Seven senders in place of the usual number were 85 to 93% busy and spoiled the p99, so that number stays.
+- Long turns cost 2.4 ms at the median and 7 ms at p99 at 200,000 a second, which is why they are only [a second level of strain](long-turns.md).
+
+**The changes were not timed singly.** I built five commits for that, and ran out of time before their turn. Opening the accounts at ε = 250 ms took minutes, because each of the set-up's batches waits out two commits.
+
+## The other rows
+
+[The manual](../docs/measurements/benchmarks.md#other-loads-and-faults) has them. The rows of 640 ranges, one payer and one payee are of 854b38cf, and the rest of 90125bd5. The wide clock, the surge, the hostile mix and 200,000 a second had 1.1 to 2.2 cores of steal.
+
+- **640 ranges** took 112 µs against 88, and the node's thread was 93% busy. An earlier run, of 140b3681, had a p99 of 41 ms.
+- **The stream** took 84.7 µs against 57.2, and its own threads had 28.5 of them.
+- **The hostile mix** is not short of CPU on the node's thread. The stage `locks` has a p99 of 98 to 105 ms, and every second with a burst has a p99 over 115.
+- **One payer, and one payee beyond 450,000 a second,** were refused while no thread was over 55% busy on average. The payee's refusals were for `crowded_account`.
+- **After the surge,** 348,000 more transfers failed in three seconds. The senders may have been behind too.
+
+Not run: ten nodes with forced relays, one payer at 150,000 a second, cold rows, the cost of limits on accounts, and five minutes of `calm` or `stalls`.
