@@ -258,6 +258,8 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [441](bug-441-apply-meets-its-own-lock.md): `recover apply` could not lock a log that it had just closed
 - [443](bug-443-current-disk-on-an-old-machine.md): a current disk counts as forgotten on its node's earlier machine
 - [493](bug-493-recovery-knows-no-regions.md): a recovery did not know that two regions had every commit
+- [630](bug-630-empty-leaver-is-told-to-found.md): a decommissioned node on an empty disk gave the advice for a new cluster
+- [631](bug-631-advice-names-a-refused-flag.md): `recover verify` recommended a flag that `feed` refuses
 
 ## The log and the engine
 

@@ -87,6 +87,10 @@ lose_majority() {
     make_token
     await "$tallydb" range verify
     [[ $(books) == "$before" ]]
+    say "  a decommissioned node stays refused, and says so"
+    "$tallydb" recover plan --json --lost 1,2,3,6 --out again.json first/node*.json | jq -e '.decommissioned == [1]' >/dev/null
+    await grep -q 'the node is decommissioned' db1/node.log; refused ready 1
+    "$tallydb" node recommission 1 >/dev/null; await ready 1
     say "  an old disk is refused"
     end TERM node2; mv db2/disk/node db2/new; mv db2/old db2/disk/node
     start 2; await ended 2; grep -q 'it is for cluster' <(tail -n 1 db2/node.log)
@@ -118,6 +122,8 @@ tear_a_transfer() {
     rm -r backup-*/*; mv this-plan.json plan.json
     follow "## If it stays shut" 1
     jq -se 'map(.id) == ["whole", "torn"]' after-the-cut.jsonl >/dev/null
+    # The command that the verdict recommends lists the same.
+    eval "$({ "$tallydb" recover verify 2>&1 || true; } | grep -oP 'tallydb feed [^`]+')" | cmp - after-the-cut.jsonl
 
     say "  a new cluster, from the backup"
     cd "$work" || return

@@ -102,8 +102,8 @@ enum Command {
     Audit(Remote<audit::Audit>),
     /// Print everything that commits, in order of timestamp, as JSON lines
     ///
-    /// It goes on until it is stopped, and waits out failures. To resume, give --after the timestamp
-    /// of the last line, unless that line may have been followed by another with the same timestamp.
+    /// It goes on until it is stopped, and waits out failures. To resume later, use
+    /// --print-cursors, and give --cursor the last one that you stored.
     Feed(Remote<feed::Feed>),
     /// Print the whole books as JSON lines, for `import`
     ///

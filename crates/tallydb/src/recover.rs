@@ -128,6 +128,7 @@ fn plan(args: PlanArgs) -> anyhow::Result<()> {
         "apply_on": Vec::from_iter(plan.stores.keys()), "start_empty": plan.empty_voters(),
         "without_boot_token": plan.unproven, "is_estimate": plan.is_estimated(),
         "lost_after": plan.lost_after().map(|it| it.to_string()),
+        "decommissioned": plan.decommissioned,
     });
     args.output.print(describe(plan), json)
 }
@@ -167,6 +168,12 @@ fn describe(plan: &Plan) -> String {
     lines.push(format!("Apply the plan on nodes {}.", list(plan.stores.keys().copied().collect())));
     if !plan.empty_voters().is_empty() {
         lines.push(format!("Nodes {} must start on empty disks.", list(plan.empty_voters())));
+    }
+    if !plan.decommissioned.is_empty() {
+        lines.push(format!(
+            "Nodes {} stay decommissioned, and are refused until `tallydb node recommission`.",
+            list(plan.decommissioned.iter().copied().collect())
+        ));
     }
     lines.push(format!("Every node's file then needs:\ncluster = {:?}", plan.cluster));
     lines.join("\n")
@@ -260,7 +267,7 @@ pub fn report(verification: Verification, output: Output) -> anyhow::Result<()> 
                  Otherwise `tallydb backup` copies its books as of {}, to restore into a new cluster. They \
                  may lack whole transactions from after the cut, {cut} ({}), so applications must send \
                  again every write that was answered with a timestamp after the cut, and every one that got no \
-                 outcome. `tallydb feed --salvage --once --after {cut}` lists what is left of those. See \
+                 outcome. `tallydb feed --salvage --once --since {cut}` lists what is left of those. See \
                  \"If it stays shut\" in the runbook",
                 torn::verdict(&findings),
                 time(whole_through),

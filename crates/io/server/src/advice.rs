@@ -7,6 +7,8 @@ use tally_client::RangeInfo;
 use tally_node::Halt;
 use tally_types::{Descriptor, Duty, NodeId, NodeStatus, RangeId, Suitability};
 
+use crate::peer::Peers;
+
 /// For a node with an empty store that no directory has answered.
 pub(crate) const NO_CLUSTER: &str = "the node has no data, and has found no cluster to join. If the \
     cluster is new, run `tallydb init` on one seed, put the name that it prints in every node's \
@@ -61,6 +63,11 @@ pub(crate) fn on_awaited_voters(voters: &[NodeId]) -> String {
 /// For a node that its peers refuse because it has left.
 pub(crate) const DECOMMISSIONED: &str = "the node is decommissioned, so the other nodes refuse it. \
     Stop it, or have it serve again with `tallydb node recommission`";
+
+/// Why a node with an empty store has found no cluster.
+pub(crate) fn on_no_cluster(peers: &Peers) -> &'static str {
+    if peers.is_decommissioned() { DECOMMISSIONED } else { NO_CLUSTER }
+}
 
 /// Why a node that has halted starts again, if it does.
 pub(crate) fn on_restart(halt: Halt) -> Option<&'static str> {

@@ -84,7 +84,7 @@ impl Health {
     /// What keeps the node from having a cluster at all, if anything does.
     pub async fn lack_of_cluster(&self) -> Option<String> {
         match self.inbox.status().await? {
-            Status { seeks_cluster: true, .. } => Some(advice::NO_CLUSTER.into()),
+            Status { seeks_cluster: true, .. } => Some(advice::on_no_cluster(&self.peers).into()),
             Status { awaited_voters: voters, .. } => {
                 (!voters.is_empty()).then(|| advice::on_awaited_voters(&voters))
             }

@@ -14,7 +14,7 @@ use tally_system::stderr;
 use tally_types::{Fullness, OverloadCounts};
 use tracing_subscriber::EnvFilter;
 
-use crate::{advice, inbox::Inbox, overloads};
+use crate::{advice, inbox::Inbox, overloads, peer::Peers};
 
 /// How log lines are written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -46,7 +46,7 @@ impl LogFormat {
 }
 
 /// Logs each second's changes together, so that no failure can flood the log.
-pub(crate) async fn log_status_changes(inbox: Arc<Inbox>) {
+pub(crate) async fn log_status_changes(inbox: Arc<Inbox>, peers: Arc<Peers>) {
     let (mut before, mut refused_before) = (Status::default(), OverloadCounts::ZERO);
     let mut dropped_before = 0;
     for second in 1u64.. {
@@ -63,7 +63,7 @@ pub(crate) async fn log_status_changes(inbox: Arc<Inbox>) {
         if let Some(now) = inbox.status().await {
             // A node that joins a running cluster has found it well before the first of these.
             if now.seeks_cluster && second % 60 == 5 {
-                tracing::warn!("{}", advice::NO_CLUSTER);
+                tracing::warn!("{}", advice::on_no_cluster(&peers));
             }
             if !now.awaited_voters.is_empty() && second % 60 == 5 {
                 tracing::warn!("{}", advice::on_awaited_voters(&now.awaited_voters));

@@ -215,7 +215,7 @@ impl Server {
         let grpc = self.grpc.serve(site, gate, stop.clone());
         let mut ports = tokio::spawn(futures::future::join(http, grpc));
 
-        tokio::spawn(logging::log_status_changes(inbox.clone()));
+        tokio::spawn(logging::log_status_changes(inbox.clone(), peers.clone()));
         let (is_alone, drain_wait, data_dir) = (config.is_alone, config.drain_wait, dir.clone());
         let finishing = config.request_timeout + LINGER;
         let (clock, gateway) = (self.clock, (gateway, tokio::runtime::Handle::current()));

@@ -64,6 +64,24 @@ fn nothing_can_be_done_through_a_decommissioned_node_until_it_is_recommissioned(
     assert_eq!(insist(3, "GET /v1/accounts/2", Value::Null)["balance"], "5");
 }
 
+/// Bug 630.
+#[test]
+fn a_decommissioned_node_on_an_empty_disk_logs_why_it_finds_no_cluster() {
+    let secure = Secure::up("--secure --nodes 4 --zones 3", "info");
+    let (lab, admin) = (&secure.0.lab, secure.token(Role::Admin));
+    let ask = |node, route, body: Value| secure.ask_once(node, &admin, route, &body);
+    let order = || ask(1, "POST /v1/admin/decommission", json!({"node": LEAVER}));
+    eventually(|| (order().status == 200).then_some(()));
+    let has_left = || ask(LEAVER, "GET /readyz", Value::Null).text.contains("decommissioned");
+    eventually(|| has_left().then_some(()));
+
+    lab.kill(NodeId(LEAVER)).unwrap();
+    fs::remove_dir_all(secure.0.node(LEAVER).data_dir).unwrap();
+    lab.start(NodeId(LEAVER)).unwrap();
+    let log = || fs::read_to_string(secure.0.dir.path().join("logs/node4.log")).unwrap();
+    eventually(|| log().contains("the node is decommissioned").then_some(()));
+}
+
 /// A process that is killed when this is dropped.
 struct Machine(Child);
 
