@@ -44,6 +44,8 @@ A voter's word that it holds the order is at the head of its frames. A frame fro
 
 My first guess was that safety would rest on ending the order in time. No rule for that can reach a node that is cut off, which is why the argument has its third step. The order still ends in each range once the node's store is admitted, but nothing rests on that, and the model leaves it out.
 
+Orders add up, so P is all that a process presumes once it has taken the last. A new order first ends those about nodes that have returned, since its giver does not count them ([bug 632](bugs/bug-632-order-about-a-node-that-is-back.md)).
+
 The order only adds quorums. A store that returns after a reboot, or empty, counts as any other such store: not towards a majority until it has caught up and been admitted.
 One that never rebooted has forgotten nothing, and nothing was done in its name, so it is admitted already.
 

@@ -260,6 +260,7 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [493](bug-493-recovery-knows-no-regions.md): a recovery did not know that two regions had every commit
 - [630](bug-630-empty-leaver-is-told-to-found.md): a decommissioned node on an empty disk gave the advice for a new cluster
 - [631](bug-631-advice-names-a-refused-flag.md): `recover verify` recommended a flag that `feed` refuses
+- [632](bug-632-order-about-a-node-that-is-back.md): a second `presume-lost` went on without a node that had come back
 
 ## The log and the engine
 

@@ -7,10 +7,12 @@ control        The same, but with their old boot tokens forged. It holds only if
 no-reboot      Three, with no reboot. All five must refuse.
 failed-starts  One, with no reboot, and many starts fail after they have opened its log. Three must refuse.
 clones         Three, after a reboot and at other addresses. All five must refuse.
+second-order   One, by a moment. A node that was presumed lost is back when another is presumed. No commit may be lost.
 """
 
 import os
 import shutil
+import signal
 import sys
 
 from lab import broken, holds, undecided, until
@@ -116,12 +118,41 @@ def three_are_clones(rig: Rig, _: Books) -> None:
     require_refusal(rig.all)
 
 
+def one_is_back_at_the_second_order(rig: Rig, books: Books) -> None:
+    require_every_commit(rig, books)
+    for listed in rig.ok("/v1/ranges")["ranges"]:
+        rig.ok("/v1/admin/lease", {"range": listed["id"], "to": 1})
+    stop([rig[2], rig[3]])
+    holders = [rig[1], rig[4], rig[5]]
+    # The image is so recent that no peer holds a mark which it lacks.
+    for node in holders:
+        node.process.send_signal(signal.SIGSTOP)
+    snapshot(rig[4])
+    for node in holders:
+        node.process.send_signal(signal.SIGCONT)
+    if not until(lambda: books.send([books.new() for _ in range(20)], rig[1]), 30):
+        undecided("nothing was committed")
+    for node in [*holders, rig[2], rig[3]]:
+        node.power_off()
+    roll_back(rig[4])
+
+    require_refusal([rig[2], rig[3], rig[4]])
+    if "held by nodes 2, 3, 4" not in (answer := rig.cli("node", "presume-lost", 1))[1]:
+        undecided(f"the first order was not taken: {answer}")
+    require_refusal([rig[1]])
+    if (answer := rig.cli("node", "presume-lost", 5))[0]:
+        undecided(f"the second order was not taken: {answer}")
+    if books.wrong():
+        broken("commits are lost that node 1 has, though it runs")
+
+
 CASES = {
     "reboot": two_reboot,
     "control": two_have_forged_tokens,
     "no-reboot": three_do_not_reboot,
     "failed-starts": one_fails_to_start,
     "clones": three_are_clones,
+    "second-order": one_is_back_at_the_second_order,
 }
 
 with Rig(5, fs=None) as cluster:

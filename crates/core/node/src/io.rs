@@ -72,7 +72,12 @@ pub enum Input {
     Drain,
     /// An operator's order that ranges need not wait for these nodes after a blackout. It is ignored if any of them
     /// answers. Give it only as the operator does, and never again to a later process. See [`tally_range::PresumedLost`].
-    PresumeLost(Vec<NodeId>),
+    PresumeLost {
+        /// The nodes that it names.
+        lost: Vec<NodeId>,
+        /// Those that the operator's node has just reached, if only outside the protocol. Earlier orders about them end.
+        answering: Vec<NodeId>,
+    },
     /// What only an operator can mend, outside the protocol, if anything. The node reports it to the directory.
     Hazard(Option<String>),
     /// The room on the node's disk. Give it at the start, once a second, and within a tenth of a second of

@@ -273,7 +273,9 @@ impl Node {
                 self.timers.note_activity(self.host.uptime);
                 self.monitor.draining = true;
             }
-            Input::PresumeLost(lost) => self.guard.presume_lost(&lost, &mut self.host),
+            Input::PresumeLost { lost, answering } => {
+                self.guard.presume_lost(&lost, &answering, &mut self.host);
+            }
             Input::Hazard(hazard) => self.monitor.hazard = hazard,
             Input::Room(room) => {
                 self.room.measure(room, now.uptime);

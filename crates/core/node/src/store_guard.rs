@@ -128,8 +128,9 @@ impl StoreGuard {
     }
 
     /// See [`Input::PresumeLost`](crate::Input::PresumeLost).
-    pub fn presume_lost(&self, lost: &[NodeId], host: &mut Host) {
+    pub fn presume_lost(&self, lost: &[NodeId], answering: &[NodeId], host: &mut Host) {
         let now = host.uptime;
+        host.presumed_lost.end_for_returned(answering);
         if lost.iter().all(|node| *node != host.id && self.recovery.is_silent(*node, now)) {
             lost.iter().for_each(|node| host.presumed_lost.presume(*node, now));
         }

@@ -47,6 +47,12 @@ impl PresumedLost {
         self.own.insert(lost, Order { given: now, returned: None, ended: BTreeSet::new() });
     }
 
+    /// Ends the orders about nodes that have been heard from since, or that are `answering`. Call it before a new order
+    /// is taken: its giver does not count those as lost, and their disks may have the only copy of a commit.
+    pub fn end_for_returned(&mut self, answering: &[NodeId]) {
+        self.own.retain(|lost, order| order.returned.is_none() && !answering.contains(lost));
+    }
+
     /// The list for a frame.
     pub fn report(&self) -> Vec<NodeId> {
         self.own.keys().copied().collect()
@@ -97,4 +103,14 @@ impl PresumedLost {
         }
         self.reported.get(&voter).is_some_and(|report| report.contains(&lost))
     }
+}
+
+#[test]
+fn only_orders_about_nodes_that_have_stayed_away_outlast_the_next() {
+    let [me, heard, answering, away] = [1, 2, 3, 4].map(NodeId);
+    let mut presumed = PresumedLost::new(me);
+    [heard, answering, away].into_iter().for_each(|it| presumed.presume(it, Uptime::default()));
+    presumed.hear(heard, StoreId::FOUNDING, &[]);
+    presumed.end_for_returned(&[me, answering]);
+    assert_eq!(presumed.report(), [away]);
 }

@@ -58,6 +58,23 @@ fn orders_add_up_and_each_must_reach_every_survivor() {
     assert_serves_soon(&mut scene);
 }
 
+/// Bug 632.
+#[test]
+fn an_order_does_not_add_to_one_about_a_node_that_has_been_back_since() {
+    let (mut scene, survivors) = (five_nodes(), [N3, N4, N5]);
+    blackout(&mut scene, &survivors);
+    scene.presume_lost(&survivors, &[N1]);
+    scene.start(N1);
+    scene.run_for(ms(3000));
+    scene.kill(N1);
+    scene.run_for(ms(3000));
+    scene.presume_lost(&survivors, &[N2]);
+    assert_nobody_serves(&mut scene);
+    assert_eq!(presumed(&scene, N3), [N2]);
+    scene.presume_lost(&survivors, &[N1, N2]);
+    assert_serves_soon(&mut scene);
+}
+
 #[test]
 fn three_presumed_nodes_stop_a_range_only_until_one_of_them_is_back() {
     let mut scene = five_nodes();

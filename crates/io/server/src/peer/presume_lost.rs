@@ -36,6 +36,8 @@ pub const PRESUME_LOST_TIMEOUT: Duration = Duration::from_secs(30);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Order {
     lost: Vec<NodeId>,
+    /// The nodes that have answered its census.
+    answering: Vec<NodeId>,
     actor: Actor,
     nonce: u64,
 }
@@ -56,7 +58,8 @@ impl Peers {
         let lost = Vec::from_iter(lost.map_err(|id| format!("there is no node {id}"))?);
         check(&lost, &census, &ranges)?;
 
-        let order = Order { lost, actor, nonce: rand::random() };
+        let answering = census.keys().copied().collect();
+        let order = Order { lost, answering, actor, nonce: rand::random() };
         let answers = join_all(census.keys().map(|node| self.give(*node, &order))).await;
         let (mut holders, mut presumed) = (BTreeSet::new(), BTreeSet::new());
         for (node, answer) in census.keys().zip(answers) {
@@ -95,13 +98,13 @@ impl Peers {
         outgoing.send_all(stream::iter([Sent::now(self.take(order).await)])).await
     }
 
-    async fn take(&self, Order { lost, actor, nonce }: Order) -> Taken {
+    async fn take(&self, Order { lost, answering, actor, nonce }: Order) -> Taken {
         tracing::warn!(?lost, ?actor, "an operator's order to presume nodes lost");
         let operation = Operation::PresumeLost(lost.clone());
         if !self.late_entries.add(LateEntry { actor, operation, nonce }) {
             return None;
         }
-        self.inbox.post(Input::PresumeLost(lost.clone()));
+        self.inbox.post(Input::PresumeLost { lost: lost.clone(), answering });
         let presumed = self.inbox.status().await?.presumed_lost;
         lost.iter().all(|node| presumed.contains(node)).then_some(presumed)
     }
