@@ -306,3 +306,25 @@ The simulator at first gave no time zone to runs whose founders share a region, 
 (That replacement was refused. The test has its first limit, and meets it.)
 
 The second reader found that weaker, and asked for a bound for each node.
+
+## Packed calls, full disks, statements and limits
+
+- sim slow_and_far `leases_stay_while_every_node_stalls_now_and_then...` (never on main; from longer-leases.patch): same limits and stalls, but one load and not three, because nodes stayed frozen while the end of each load was awaited.
+- sim `a_slow_node_relays_nothing` -> `..._until_it_is_on_probation`: same assertions, plus that it relays again.
+- sim `a_killed_leader_is_soon_replaced`: limit tightened from 500 to 400 ms.
+- directory `a_hot_key_finds_the_one_large_node` is unchanged. A new test asks its 20% of each of the fifteen nodes.
+- range's the_steady_path_does_what_raft_rs_would: acknowledgements are now sorted (after the other messages for that peer) before the two runs are compared, since they wait for the sync apart from those; it also newly checks that the written log equals the replica's.
+- txn's implied tests count the tape's wanted parts where they counted a chain's segments (same numbers); the check that a spelled key equals its packed one went with the spelled key.
+- storage's varint test is now sink.rs's (every sink, against the wire codec). The sorter's property test is in order.rs, with more cases.
+- The assertion that no version has the highest timestamp moved from each addition to the end of the batch (sorter.rs), since the implied-changes property test makes such versions and now goes through the sorter.
+- In `txn`, no test was replaced. Adapted to new signatures only: rows.rs intents_are_inherited_oldest_first (now adds them newest first), the Slots proptest (lost get_mut, which is gone; gained a whole comparison), locks/log.rs and locks/implied/tests.rs (LockList). The model's ATOMIC now accepts a payee's version before the record if the commit is implied; ResolvesEarly still breaks it.
+- tests/faults/full_disks.py expects nodes to stop on a full disk. It now gives them `disk_reserve_mib = 0`, and is otherwise the same. The default is tested by the new serving_when_full.py.
+- tests/runbook/test.sh, `fill_disk`: it waited for node 5 to stop, twice. It now wants `status` and the log to name the full disk, a restart while full, and recovery with no restart.
+- tests/monitoring/alerts.test.yml, "b has room": `DiskNearlyFull` now reads `tallydb_disk_room_ratio` (which covers a mirror on another volume), with the same 5% and 50%.
+- The simulator's `is_settled` also wants no range that lacks room. A quarter of all seeds gain the fault `FullDisk`, so those seeds' runs differ.
+- The new case `serving_when_full.py stolen` (injected ENOSPC, no real filling) had volumes of 256 MiB, which its load really filled in 3 of 12 runs, so that `status` rightly failed. It now has 2 GiB. Same load and checks.
+- sim statements.rs: a second page is compared with the first page's balances (pages now carry them), not with an empty default.
+- ports/printing.rs: `statement 301 --through` before the account's opening was an error and is now an empty statement; covered in ports/statements.rs.
+- ports/payments.rs: the test of details also compares `legs`, `reverses` and `hold` with the look-up.
+- conformance check_test: the story of a stale statement has a closing balance. TypeScript test.js: the fake statement has the new fields.
+- `agreement/compare.py` also expects `block_debits`, and compares an entry's `legs`, `reverses`, `hold` and `tags`. `outages.rs` expects an empty statement, and no longer a 404, from before an account was opened.

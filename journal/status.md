@@ -7,17 +7,32 @@ All testers, fixers and reviewers named here are language models. [The known iss
 
 [The changelog](../CHANGELOG.md#020) has what is built. Format 13 is not released, so its types may still change.
 
-**The number.** [The second table](the-second-table.md) has it, for five nodes on one machine. One run held 300,000 transfers a second for 100 million transfers, at a commit p99 of 26 ms. At 400,000, two runs of three kept within 50 ms.
-No rate has three alternating runs within 50 ms, and the aims of 500,000 a second and 34 µs are missed. The aim of 240 bytes is met. Each node's main thread now limits the rate.
+NUMBER
 
-Some of the speed work was drafted, though not merged, while bug 496 was still open. Two of its commits were merged just after [bug 500](bugs/bug-500-repair-leaves-damage.md) was found, and before its fix.
+**Separate machines.** [Ten and then forty](../docs/measurements/scale.md) ran 6fed48ff. Uniform transfers grew 3.3 times, to 3.1 million a second. The standard mix failed 10 to 42% of 600,000 a second, and no run had a p99 within 50 ms, on hosts that took a core from the median machine.
+The merchant's lease moved with its pile of intents, and each new holder lost all its leases. Changes to [the pile](merchants-pile.md), [placement](holding-still.md) and relays followed, and none has run on separate machines.
+Direct sending failed far less than relays at that rate, and relays are still the default above 25 nodes. 400 nodes on forty machines failed 71% of 150,000 a second. 400 separate machines were not tried.
+
+**Missed, or not measured,** in single runs:
+
+| Target | Result |
+|---|---|
+| The hostile mix within 50 ms | 124 and 137 ms, which is worse than the 102 before. Its bursts wait for locks ([hostile-mix.md](hostile-mix.md)) |
+| 1.5 cores at 5,000 a second | 2.2 to 2.7 |
+| The stream at 1.3 times the Rust client's CPU | 1.48. No run shows that its new threads gain anything |
+| Back within 50 ms two seconds after an overload | About 4 s |
+| Cold rows at a quarter of the cost | 0.43 with preloading, as before |
+| One payer at 300,000 a second, which is the aim | 170,000, with no thread over half busy |
+| Relays against direct sending; moves on forty real nodes, calm or stalling; 6,000 ranges; statements; daily limits | Not timed. A statement by business date took 33 ms on a debug build, where 20 are allowed |
+
+Most of the changes to speed were not timed singly on a quiet machine. Their entries have counts and profiles instead.
 
 **Not built yet,** in the order planned:
 
-1. Speed and scale. Transfers still reach the tenure as objects, and no hand-over between threads has been removed. An entry still costs too much with hundreds of ranges. One account takes fewer credits than the aim, and they are not combined.
-   Nothing was done for the hostile mix. [Placement that holds still](holding-still.md) is two patches, of which one fails its scenario and the other weakens a test. Nothing since 2fc6029d has run on separate machines.
-2. Full disks, a blackout with no spare machine, statements with opening balances, limits on accounts, and the shorter manual.
-3. A restore that fits, the standby, and events.
+1. Speed and scale: the rows above. No hand-over between threads has been removed, replicas still share the node's thread, and credits are not combined. The generator takes 6.2 cores, and was not halved.
+2. Trouble that ends with its cause, a restore that fits, the standby, and events.
+3. Who paid, and SQL's slow reads.
+4. The manual has its new shape, but is far from half its words.
 
 **Built, and not shown to work:**
 
@@ -31,21 +46,24 @@ Some of the speed work was drafted, though not merged, while bug 496 was still o
 
 **What the speed has cost:**
 
+- [Long turns](long-turns.md) add about 8 ms to the median commit of a node whose thread stays full.
+- After most nodes have stalled briefly, a failover takes up to half a second longer, for a minute or two.
 - In the engine's benchmark, a statement, a past balance and an old id each take nearly twice as long ([written-once.md](written-once.md)).
 - The log no longer sees one kind of rollback that the fault model allows, and a failed write to its second copy stops the node ([own-log.md](own-log.md#what-it-costs)).
 - Audits get few cores on a busy machine, and so take longer.
 
-**Leads from the work on speed:**
+**Leads from the work on speed and on failures:**
 
+- In one of 14 runs with injected full disks, three reads were `overloaded`, for no known cause. While another program keeps taking freed space, a rebooted node does not serve. Full disks were not tried on XFS or ZFS, with quotas, or for hours.
+- `presume-lost` was timed only on tiny books. The model of five voters with an order and a lost disk did not finish. The order's entry in the action log is lost if every holder dies before the directory serves.
+- A daily limit counts only the debits since it was set.
+- A leaver now drops its replicas before it is refused. The 121 world seeds, of which two showed that fault, were not run again.
+- Few seeds reach long turns, and the simulator's check of formats does not see what is encoded by hand.
 - One run at 400,000 a second refused 26,000 requests in its first 2 s. The cause is not known.
-- `two_ids_are_enough_to_replace_a_machine_again_and_again` failed on 2 of 121 world seeds. A leaver that misses its removal is decommissioned first, and keeps a stale replica.
-- The simulator never enters the longer turns of a strained node, and its check of formats does not see what is encoded by hand. The model checker does not know a credit that settles before its record.
 - A merchant's lease has never moved with over 180,000 intents waiting. No unit test has a slow reader with a backlog of packed replies.
-- Reads of one account, of statements, of holds and of keys still check their moment by hand.
 - Three ported tests of the log are [weaker than they were](own-log.md#a-second-readers-check). Nobody else has checked the new size of files in `a_killed_log_keeps_what_it_synced_and_stays_small`, whose bound the log's pool of free files had exceeded.
 - The test of a damaged level of ids now covers only merged epochs, and the test of disks' marks has lost its case of one that is too old. The rolling upgrade runs the standard load, and no longer the hostile one.
 - `range verify` once exited with 3 after a recovery, while replicas were moving, and its verdict was not kept. The same disks then agreed. Its table still prints `\u000a` between checksums.
-- A preload that fails ends preloading for the rest of its tenure, which costs only speed.
 - The active format, tokens' expiry, the import's gate and the time zone have had no independent attempt to break them. The engine, parcels and the codec were only read for that.
 
 **Earlier leads,** all from reading:
@@ -61,7 +79,6 @@ Some of the speed work was drafted, though not merged, while bug 496 was still o
 - `node list` now asks each range (495), which may be too slow for the black-box suite's time-out of a second.
 - A rollout of the chart does not wait for a pod that was already down, and every pod mounts all five keys.
 - Where all seeds share a region, the simulator's nemesis decommissions no other node. It should spare only the last one outside, and the cause of the run that led to this is not confirmed.
-- `Client` is exempt from the limit on a type's methods.
 - Two checkouts that run the fixtures' tests at once delete each other's boot tokens, since their lock is a file of the checkout. That is the likely cause of one failure of the test of damaged small files.
 
 ## The latest checks
@@ -145,7 +162,7 @@ A tester has since tried many of the rows. Its finds have numbers, but its notes
 | K36 | The published digest passes 65,536 copies of a line (only `tallydb digest` checks). It leaves out declines, users' keys, the action log and a batch's order | Not yet tried |
 | K37 | All feed calls and scans through one gateway or relay have one owner, so one client can shut out the others there | Not yet tried |
 | K38 | A token expires only if it was made to. A revocation takes a second, or a minute with no directory. Nothing is encrypted at rest. A backup may go unlogged. An `app` can pay from any account | Stays a limit |
-| K39 | After a blackout, or an upgrade, a range needs all five nodes. Most voters on copied files or at new addresses never serve | Stays a limit |
+| K39 | After a blackout, or an upgrade, a range needs all five nodes, or an order that presumes up to two lost. Most voters on copied files or at new addresses never serve | Stays a limit |
 | K40 | A merge closes its range while the neighbour has no majority | Stays a limit |
 | K41 | A secure cluster stops after a minute with no directory. A rebooted node writes only once the directory grants it a lane, and lanes can run out | Stays a limit |
 | K42 | A blackout just as a leaver's last move ends leaves a range waiting for a node that its peers refuse | Not yet tried |
