@@ -56,6 +56,20 @@ fn log_batch(number: u64) -> Vec<(RangeId, LogWrite)> {
 fn a_killed_log_keeps_what_it_synced_and_stays_small() {
     // The log keeps 64 files for reuse, which must be few bytes beside what is written.
     let options = LogOptions { min_file_bytes: 4 << 10, max_file_bytes: 4 << 10, ..SMALL_FILES };
+    let (dir, batches) = kill_a_log("a_killed_log_keeps_what_it_synced_and_stays_small", options);
+    assert!(bytes_in(dir.path()) < batches * 500 / 4, "the idle range holds old files back");
+}
+
+#[test]
+fn a_log_that_is_killed_amid_a_file_of_many_batches_keeps_what_it_synced() {
+    kill_a_log(
+        "a_log_that_is_killed_amid_a_file_of_many_batches_keeps_what_it_synced",
+        SMALL_FILES,
+    );
+}
+
+/// Kills a log's writer again and again, and checks what it has kept. Returns its folder, and how many batches it took.
+fn kill_a_log(test: &str, options: LogOptions) -> (TempDir, u64) {
     let written =
         |log: &DiskLog| log.recover().unwrap().first().map_or(0, |(_, log)| log.last_index);
     if let Ok(dir) = env::var(CHILD) {
@@ -69,7 +83,6 @@ fn a_killed_log_keeps_what_it_synced_and_stays_small() {
     }
     let (dir, model, mut modelled) = (TempDir::new().unwrap(), MemoryLog::default(), 0);
     for round in 0..12 {
-        let test = "a_killed_log_keeps_what_it_synced_and_stays_small";
         let promised = kill_child(dir.path(), test, 40, Duration::from_micros(round * 300));
         let log = DiskLog::open_with(&dir, options).unwrap();
         assert!(written(&log) >= promised);
@@ -85,7 +98,7 @@ fn a_killed_log_keeps_what_it_synced_and_stays_small() {
             assert_eq!(read(&log).unwrap(), read(&model).unwrap());
         }
     }
-    assert!(bytes_in(dir.path()) < modelled * 500 / 4, "the idle range holds old files back");
+    (dir, modelled)
 }
 
 /// Large enough that write buffers also fill, and flush, by themselves.

@@ -26,7 +26,7 @@ pub const READS_HOLD: &str = "what was read stays true";
 
 pub(super) fn all(model: &Commit) -> Vec<Property<Commit>> {
     let mut all = vec![
-        Property::always(ATOMIC, |_, state: &State| is_atomic(state.durable())),
+        Property::always(ATOMIC, |model, state: &State| is_atomic(model, state.durable())),
         Property::always(ACKNOWLEDGED, |_, state: &State| keeps_its_word(state)),
         Property::always(EXACTLY_ONCE, |_, state: &State| {
             state.durable().rows.iter().all(|row| row.versions <= 1)
@@ -134,8 +134,9 @@ fn outcome(data: Data) -> Option<Record> {
     })
 }
 
-fn is_atomic(data: Data) -> bool {
-    let has_settled_early = data.rows[PAYEE].versions > 0 && data.rows[PAYER].versions == 0;
+fn is_atomic(model: &Commit, data: Data) -> bool {
+    let has_settled_early =
+        model.settles_early && data.rows[PAYEE].versions > 0 && data.rows[PAYER].versions == 0;
     let record = if has_settled_early { outcome(data) } else { data.record };
     let commit = record.and_then(|record| Some((record.attempt, record.committed?)));
     data.rows.into_iter().all(|row| match commit {
