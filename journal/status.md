@@ -7,7 +7,7 @@ All testers, fixers and reviewers named here are language models. [The known iss
 
 [The changelog](../CHANGELOG.md#020) has what is built. Format 13 is not released, so its types may still change.
 
-NUMBER
+**The number** is in [the benchmarks](../docs/measurements/benchmarks.md).
 
 **Separate machines.** [Ten and then forty](../docs/measurements/scale.md) ran 6fed48ff. Uniform transfers grew 3.3 times, to 3.1 million a second. The standard mix failed 10 to 42% of 600,000 a second, and no run had a p99 within 50 ms, on hosts that took a core from the median machine.
 The merchant's lease moved with its pile of intents, and each new holder lost all its leases. Changes to [the pile](merchants-pile.md), [placement](holding-still.md) and relays followed, and none has run on separate machines.
