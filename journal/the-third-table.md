@@ -2,7 +2,39 @@
 
 This follows [the second](the-second-table.md). It is again five nodes and the generator on one virtual machine with 32 AMD EPYC cores and one disk. [Separate machines](ten-and-forty.md) have an entry of their own.
 
-The alternating runs against 2fc6029d have not been made yet.
+**68362ba6 holds 500,000 transfers a second, in three runs of a minute and for 100 million transfers, at a commit p99 of 38 to 43 ms.** The musts of 34 µs and 240 bytes are met too. The aim of 800,000 is not.
+
+## Against 2fc6029d
+
+Both were built in release, with LTO and without SQL, and ran alternately, 2fc6029d first. Each round had new labs and a seed of its own. Each run had 5 s of warm-up, and every one was verified. Each commit used its own generator.
+
+    benchmarks/trial/one_machine.py --seed N standard:200000 --flags="--threads 5"    # 2fc6029d
+    benchmarks/trial/one_machine.py --seed N standard:500000
+    benchmarks/trial/one_machine.py --seed N long:500000
+
+| Commit | Offered/s | Refused | Commit p50, ms | Commit p99, ms | Reads' p99, ms | CPU for a transfer, µs | Bytes on a replica | Steal, cores |
+|---|---|---|---|---|---|---|---|---|
+| 2fc6029d | 200,000 | 0.7%, none, none | 25.2, 16.6, 18.5 | 403, 41.5, 59.1 | 617, 71, 88 | 72.1, 71.4, 68.7 | 612, 551, 535 | 2.08, 0.09, 0.05 |
+| 68362ba6 | **500,000** | None | 27.2, 25.4, 25.5 | 42.3, 43.4, 37.5 | 64, 67, 58 | 28.5, 29.5, 28.7 | 196, 197, 198 | 0.36, 0.15, 0.11 |
+| | **500,000, for 200 s** | None | 26.7 | 43.2 | 65 | 29.7 | 198 | 0.07 |
+
+- **2fc6029d's own limit lies between 150,000 and 200,000 a second.** It held the lower rate [three times](the-second-table.md), and the higher once in three. So the gain is 2.5 to 3.3 times.
+- **The limit of 68362ba6 was not found,** since no higher rate was run. The machine had 21 of its 32 cores busy, 5.6 of them with the generator, and the disk wrote 502 MB a second.
+- **The margin is small.** In the long run eight seconds had a p99 over 50 ms, and one had 156, for no known cause. In all four runs the second second had 63 to 85 ms. All had a quiet host, and builds on the way here missed 50 ms with two or three cores of steal.
+- A node holds 2.7 to 2.8 GiB after a minute, against 2.3 to 2.5 at the lower rate. The longest audit takes 1.2 to 1.4 s, against 0.6 to 0.8.
+
+| Threads: µs for a transfer; the busiest one's share of a core | 2fc6029d, 200,000, first run | 68362ba6, the long run |
+|---|---|---|
+| The node's | 18.1; 74% | 6.0; 68% |
+| Tenures | 8.3; 23% | 7.5; 36% |
+| Sessions | 10.5; 44% | 5.6; 59% |
+| Frames | 8.7; 35% | 1.8; 24% |
+| The engine's writer | 4.5 | 2.8 |
+| Flushes, compactions and RocksDB's own | 11.0 | 4.2 |
+| The log and its syncs | 4.5 | 0.6 |
+| Look-ups; audits | 3.3; 2.0 | 0.5; 0.4 |
+
+No thread is full on average. [Long turns](long-turns.md) are in force at this rate, and the stage `replication` takes 21.8 ms of a commit's mean of 21.9. So it is latency that limits the rate now, and the tenures take the most CPU.
 
 ## On the way
 
@@ -21,7 +53,6 @@ These builds had no LTO. Each row is one run of 10 to 20 s, on one of two hosts,
 | 90125bd5 | 450,000 | 31.0, 60 | 33.8 | 8.4 (77%), 7.3, 7.1, 2.7, 3.3 | 3.1 |
 | | 500,000 | 23.1, 38 | 30.6 | 7.4 (77%), 6.5, 6.7, 2.4, 2.8 | 0.2 |
 
-- **2fc6029d's own limit is about 200,000 a second,** or a little less.
 - The packed client took the generator from 7.8 cores to 6.2 at 500,000 a second. Seven senders in place of the usual number were 85 to 93% busy and spoiled the p99, so that number stays.
 - Long turns cost 2.4 ms at the median and 7 ms at p99 at 200,000 a second, which is why they are only [a second level of strain](long-turns.md).
 
