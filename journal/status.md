@@ -7,7 +7,8 @@ All testers, fixers and reviewers named here are language models. [The known iss
 
 [The changelog](../CHANGELOG.md#020) has what is built. Format 13 is not released, so its types may still change.
 
-**The number** is in [the benchmarks](../docs/measurements/benchmarks.md).
+**The number.** [The third table](the-third-table.md) has it, for five nodes on one machine. 68362ba6 held 500,000 transfers a second in three minutes that alternated with 2fc6029d, and then for 100 million transfers, at a commit p99 of 38 to 43 ms.
+The targets of 500,000 a second, 34 µs and 240 bytes are met. No higher rate of that build was run.
 
 **Separate machines.** [Ten and then forty](../docs/measurements/scale.md) ran 6fed48ff. Uniform transfers grew 3.3 times, to 3.1 million a second. The standard mix failed 10 to 42% of 600,000 a second, and no run had a p99 within 50 ms, on hosts that took a core from the median machine.
 The merchant's lease moved with its pile of intents, and each new holder lost all its leases. Changes to [the pile](merchants-pile.md), [placement](holding-still.md) and relays followed, and none has run on separate machines.
@@ -56,15 +57,17 @@ Most of the changes to speed were not timed singly on a quiet machine. Their ent
 
 - In one of 14 runs with injected full disks, three reads were `overloaded`, for no known cause. While another program keeps taking freed space, a rebooted node does not serve. Full disks were not tried on XFS or ZFS, with quotas, or for hours.
 - `presume-lost` was timed only on tiny books. The model of five voters with an order and a lost disk did not finish. The order's entry in the action log is lost if every holder dies before the directory serves.
+- Separate orders that presume three of five nodes lost each succeed, and nothing serves.
+- From reading: a recovery that loses the first row of an unfinished import would leave clients unblocked. One attempt to stage it stayed shut.
 - A daily limit counts only the debits since it was set.
 - A leaver now drops its replicas before it is refused. The 121 world seeds, of which two showed that fault, were not run again.
 - Few seeds reach long turns, and the simulator's check of formats does not see what is encoded by hand.
 - One run at 400,000 a second refused 26,000 requests in its first 2 s. The cause is not known.
 - A merchant's lease has never moved with over 180,000 intents waiting. No unit test has a slow reader with a backlog of packed replies.
-- Three ported tests of the log are [weaker than they were](own-log.md#a-second-readers-check). Nobody else has checked the new size of files in `a_killed_log_keeps_what_it_synced_and_stays_small`, whose bound the log's pool of free files had exceeded.
+- Three ported tests of the log are [weaker than they were](own-log.md#a-second-readers-check).
 - The test of a damaged level of ids now covers only merged epochs, and the test of disks' marks has lost its case of one that is too old. The rolling upgrade runs the standard load, and no longer the hostile one.
 - `range verify` once exited with 3 after a recovery, while replicas were moving, and its verdict was not kept. The same disks then agreed. Its table still prints `\u000a` between checksums.
-- The active format, tokens' expiry, the import's gate and the time zone have had no independent attempt to break them. The engine, parcels and the codec were only read for that.
+- The active format, tokens' expiry and the time zone have had no independent attempt to break them. The engine, parcels and the codec were only read for that.
 
 **Earlier leads,** all from reading:
 
@@ -83,20 +86,21 @@ Most of the changes to speed were not timed singly on a quiet machine. Their ent
 
 ## The latest checks
 
-The product's code was last changed in b5580a37.
+The product's code was last changed in 68362ba6.
 
 | Check | Result |
 |---|---|
-| `.ci/run`, on a clean clone of 792f73e0 | Passed, in 1,127 s with the dependencies built, on a machine that testers shared. Only documents changed afterwards |
-| The gate's stages, on three earlier commits | They found three links in rustdoc, two examples of one name, a stale specimen, a count of routes, the log's bound on space, and a scenario that no longer staged its race |
-| Clients' records against the promises, on a debug build of e361f482 | Nothing was broken in 18 runs on 5, 10 and 26 nodes, with 2.09 million transfers and over 240 faults, at up to 5,000 a second. The checker caught nine planted errors. It did not cover gRPC, SQL, users' keys, clocks or damaged disks |
-| 2,000 new seeds, in four mixes of flags | All passed |
-| The log's fault cases, and the power-loss test on ext4 and XFS | Passed, mostly on builds from before the last merges |
-| All of `make faults`, the whole black-box suite, and 50,000 seeds | **Not run** |
+| `.ci/run`, on a clean clone of d7fcb3bd, with no dependency built but RocksDB | **Failed after 1,042 s, in one test of 2,422.** See below |
+| The gate's stages, on two earlier commits | They found a file that was too long, freezes refused on full disks, and two tests that did not know the new statements. All are mended |
+| Clients' records against the promises, last in seven runs on a debug build of 68362ba6 | Nothing was broken, on 5, 10 and 26 nodes at up to 10,000 a second. The checker caught 20 kinds of forged record and two planted bugs. It did not cover full or damaged disks, `presume-lost` or regions |
+| Independent attempts on replication, the engine, full disks, `presume-lost` and the import's gate | They found two losses in the new code, [bugs](bugs/README.md) 620 and 632. Both are fixed, and their fixes were read but not tried by anyone else |
+| 39 fault cases of the log, the engine and disks; the power-loss test; the fixtures; the runbook's test | Passed, on builds from shortly before the last |
+| All of `make faults`, the whole black-box suite, `make upgrade`, and 50,000 seeds | **Not run** |
 
-`every_way_in_gives_right_answers` stalled in two runs of the gate before the work on speed, at load averages of 250 and 365, for no confirmed cause. It has passed in each run since.
+**`a_flood_is_refused_as_overloaded_and_what_is_refused_never_takes_effect` failed once,** with 724 of 40,000 transfers in doubt, where fewer than 40 are allowed. With every sync delayed by 200 ms, two of three nodes became unfit, and the payer's range had no leader for over 3 s.
+Why they became unfit, and why the election took so long, is not known. The test is unchanged. It passed in two earlier runs of its stage, and in 80 runs afterwards, 20 of them beside a busy disk. c17164ff passed 68 of 68, so nothing shows whether the fault is new.
 
-[The earlier runs](test-runs.md#release-2fc6029d) include failures.
+`every_way_in_gives_right_answers` stalled in two much earlier runs of the gate, at load averages of 250 and 365, for no confirmed cause. [The earlier runs](test-runs.md#release-2fc6029d) include more failures.
 
 ## Open bugs
 

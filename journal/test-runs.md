@@ -274,3 +274,21 @@ Before those:
 | The black-box suite, with the linearizability checker Porcupine | `make conformance` | 54d457ca | 158 of 160 scenarios passed, with seed 20270110, 489 faults and 35.0 million requests. [The other two](test-runs.md#release-2fc6029d) could not be carried out |
 | [Real power loss](../docs/measurements/power-loss.md) | See that page | 5ed27a7 | Both runs kept every commit, 4.2 million in all, through eight cuts on all five nodes |
 | The larger models | `scripts/cargo test --release -p tally-model-check -- --ignored` | ed1e234 | Passed |
+
+## After the log of our own
+
+The product's code was last changed in b5580a37.
+
+| Check | Result |
+|---|---|
+| `.ci/run`, on a clean clone of 792f73e0 | Passed, in 1,127 s with the dependencies built, on a machine that testers shared. Only documents changed afterwards |
+| The gate's stages, on three earlier commits | They found three links in rustdoc, two examples of one name, a stale specimen, a count of routes, the log's bound on space, and a scenario that no longer staged its race |
+| Clients' records against the promises, on a debug build of e361f482 | Nothing was broken in 18 runs on 5, 10 and 26 nodes, with 2.09 million transfers and over 240 faults, at up to 5,000 a second. The checker caught nine planted errors. It did not cover gRPC, SQL, users' keys, clocks or damaged disks |
+| 2,000 new seeds, in four mixes of flags | All passed |
+| The log's fault cases, and the power-loss test on ext4 and XFS | Passed, mostly on builds from before the last merges |
+| All of `make faults`, the whole black-box suite, and 50,000 seeds | **Not run** |
+
+`every_way_in_gives_right_answers` stalled in two runs of the gate before the work on speed, at load averages of 250 and 365, for no confirmed cause. It has passed in each run since.
+
+[The earlier runs](#release-2fc6029d) include failures.
+
