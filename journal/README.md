@@ -175,6 +175,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [benchmark-history.md](benchmark-history.md): five nodes, from the first commit that did the whole job
 - [forty-machines.md](forty-machines.md): what ten separate machines showed, and the questions left for forty
 - [ten-and-forty.md](ten-and-forty.md): whether the rate grows with machines, and what limits it
+- [forty-again.md](forty-again.md): what limits the standard mix on forty machines
 - [scale-history.md](scale-history.md): up to 400 nodes, with the exact builds
 - [drill-history.md](drill-history.md) and [power-loss-history.md](power-loss-history.md): faults on real processes
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Takes one host through one phase of a trial. Every host runs the same command at once, with its own index.
 
-  found       Starts the time servers, the nodes and the samples. Ends once the host's nodes are ready.
+  found       Starts the time servers, the nodes and the samples. Ends once the host's nodes are ready, or on a load host all.
   start RUN   Starts a run of the plan in the background, with its faults. `fill` opens the accounts, and comes first.
   wait RUN    Waits for the run to end, and fails if the host's part did.
   stop        Ends all that the phases have started. The data and the logs stay.
@@ -23,6 +23,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import samples
@@ -33,6 +34,8 @@ HOST_SCRIPT = os.environ.get("HOST_SCRIPT", str(Path(__file__).parent.parent / "
 READY_TIMEOUT = 180
 LOAD_TIMEOUT = 900
 STOP_TIMEOUT = 30
+# Every host looks for the merchant this long before a fault, so that none sees the fault's effect.
+LISTING_TIMEOUT = 4
 # A cluster at rest commits fewer than these between two looks.
 COMMITS_UNDER_LOAD = 10
 # With a node's own millisecond from its time servers, that makes 250.
@@ -44,6 +47,21 @@ def await_true(condition: Callable[[], object], seconds: float, what: str) -> No
     while not condition():
         require(time.monotonic() < deadline, f"waited {seconds:.0f} s for {what}")
         time.sleep(0.2)
+
+
+def is_ready(node: Node) -> bool:
+    return samples.fetch(node.http, "/readyz") is not None
+
+
+def sleep_until(moment: float) -> None:
+    time.sleep(max(0, moment - time.monotonic()))
+
+
+def merchants_leaseholder(asked: Node) -> int:
+    """The merchant's range is the busiest."""
+    listing = samples.fetch(asked.http, "/v1/ranges", LISTING_TIMEOUT)
+    require(listing, f"node {asked.id} did not list the ranges")
+    return int(max(json.loads(listing or "")["ranges"], key=lambda it: it.get("load") or 0)["leader"])
 
 
 class Job:
@@ -135,10 +153,9 @@ class Host:
             self.start_node(node, "" if is_new else self.cluster())
             self.cluster()
 
-        def are_ready() -> bool:
-            return all(samples.fetch(node.http, "/readyz") is not None for node in self.nodes)
-
-        await_true(are_ready, READY_TIMEOUT, f"the nodes to be ready; their logs are in {self.logs}")
+        for node in self.nodes or self.plan.nodes:
+            what = f"node {node.id} to be ready; its log is on {node.host}"
+            await_true(partial(is_ready, node), READY_TIMEOUT, what)
 
     def sample(self) -> None:
         def processes() -> dict[str, samples.Process]:
@@ -168,15 +185,15 @@ class Host:
             output = self.logs / f"{run}.run.json" if self.index == 0 else None
             bench = self.bench.start([TALLYDB, "bench", *self.plan.bench_flags(run, self.index)], output)
             require(bench.wait() == 0, "the benchmark failed")
-        elif faults := [(it, node) for it in self.plan.run(run).faults for node in self.nodes if self.is_hit(it, node)]:
+        elif faults := [(it, node) for it in self.plan.run(run).faults for node in self.nodes if self.may_hit(it, node)]:
             began = self.await_load()
             with ThreadPoolExecutor(len(faults)) as pool:
                 list(pool.map(lambda hit: self.inflict(run, began, *hit), faults))
         (self.logs / f"{run}.done").touch()
 
-    def is_hit(self, fault: Fault, node: Node) -> bool:
+    def may_hit(self, fault: Fault, node: Node) -> bool:
         """Clocks are widened at the founders' time servers, and for all nodes."""
-        return node in self.plan.founders if fault.do == "uncertainty" else fault.hits(node)
+        return node in self.plan.founders if fault.do == "uncertainty" else fault.merchant or fault.names(node)
 
     def await_load(self) -> float:
         """Returns when the founders began to commit. Between runs, and in a run's set-up, the books are only read."""
@@ -194,7 +211,11 @@ class Host:
             with (self.logs / f"{run}.faults").open("a") as file:
                 file.write(json.dumps({"time": time.time(), "what": f"{fault.do} {what} on node {node.id}"}) + "\n")
 
-        time.sleep(max(0, began + fault.at - time.monotonic()))
+        if fault.merchant and not fault.names(node):
+            sleep_until(began + fault.at - LISTING_TIMEOUT)
+            if merchants_leaseholder(node) != node.id:
+                return
+        sleep_until(began + fault.at)
         with self.broken(fault.do, node):
             note("begins")
             time.sleep(fault.seconds)

@@ -40,8 +40,9 @@ class Fault:
     seconds: float
     nodes: list[int] = field(default_factory=list)
     zones: list[int] = field(default_factory=list)
+    merchant: bool = False
 
-    def hits(self, node: Node) -> bool:
+    def names(self, node: Node) -> bool:
         return node.id in self.nodes or node.zone in self.zones
 
 
@@ -85,7 +86,7 @@ class Plan:
         for name, run in self.runs.items():
             for fault in run.faults:
                 require(fault.do in FAULTS, f"{name}: a fault is one of {', '.join(FAULTS)}, not {fault.do}")
-                is_aimed = fault.do == "uncertainty" or any(fault.hits(node) for node in self.nodes)
+                is_aimed = fault.do == "uncertainty" or fault.merchant or any(map(fault.names, self.nodes))
                 require(is_aimed, f"{name}: the fault at {fault.at} s hits no node")
 
     @property

@@ -29,9 +29,9 @@ class Process:
     http: str | None = None
 
 
-def fetch(address: str, path: str) -> str | None:
+def fetch(address: str, path: str, timeout: float = 1) -> str | None:
     """The body of a good answer, or else None."""
-    connection = HTTPConnection(address, timeout=1)
+    connection = HTTPConnection(address, timeout=timeout)
     try:
         connection.request("GET", path)
         response = connection.getresponse()
