@@ -84,6 +84,7 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [432](bug-432-imported-capture-of-nothing.md): the retry of an imported capture of nothing was an `id_conflict`
 - [439](bug-439-pointer-before-its-decline.md): an import stopped for good at a pointer whose decline had not been sent
 - [496](bug-496-retry-during-import.md): during an import, the retry of an old decline moved money
+- [665](bug-665-recovery-loses-the-import-row.md): a recovery that lost an import's first row let clients in
 
 ## Backups and restores
 

@@ -3,6 +3,8 @@
 //! One row gives the books [either to an export or to clients](Source), and whoever writes it first has them. A node
 //! lets no client's write through until it has read that they are the clients', or that the import is finished. Neither
 //! is ever undone, so no write can be on its way when an import begins, and a node need never ask again.
+//!
+//! A recovery can lose the row, and keep accounts that came after it. Those may be a part of an export, so the gate stays shut.
 
 use std::{
     sync::{
@@ -17,9 +19,11 @@ use tally_ledger::{
     imported::{Origin, Source},
     keys,
 };
-use tally_types::{DataRequest, Failure, Position, Request, Response, When};
+use tally_types::{
+    DataRequest, Failure, Position, Request, Response, Scan, ScanKind, Scanned, Timestamp, When,
+};
 use tokio::{
-    sync::Mutex,
+    sync::{Mutex, OnceCell},
     time::{Instant, sleep, timeout, timeout_at},
 };
 
@@ -29,6 +33,7 @@ use crate::{Client, Cluster, Via};
 const POLL: Duration = Duration::from_millis(250);
 /// A read waits this long at most for the row, and then goes by what the node last knew.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
+const PAGE_ROWS: u32 = 1000;
 
 /// What a node has learned from the row. It only ever moves down this list.
 #[derive(Clone, Copy)]
@@ -49,13 +54,16 @@ struct State {
     known: AtomicU8,
     /// When the last look at the row began. Held while looking, so that one request does so for all.
     looked_at: Mutex<Option<Instant>>,
+    /// Whether books that have no row once had one.
+    has_lost_row: OnceCell<bool>,
 }
 
 impl ImportGate {
     /// `client` must be a node's own, since no other may give the books to clients.
     pub fn new(client: Client) -> Self {
         let (client, known) = (client.ahead_of_gates(), AtomicU8::new(Known::Nothing as u8));
-        Self(Arc::new(State { client, known, looked_at: Mutex::default() }))
+        let (looked_at, has_lost_row) = Default::default();
+        Self(Arc::new(State { client, known, looked_at, has_lost_row }))
     }
 
     /// Follows the row, and returns once the gate is open.
@@ -130,6 +138,7 @@ impl ImportGate {
         let client = &self.0.client;
         let response = client.cluster.call(Source::request(when), via).await?;
         self.learn(match Source::from_response(response)? {
+            None if when == When::Now && self.has_lost_row().await? => Known::Importing,
             None => Known::Unclaimed,
             Some(Source::Clients) => Known::Open,
             Some(Source::Export(stored)) => {
@@ -140,6 +149,31 @@ impl ImportGate {
         Ok(())
     }
 
+    /// Books of earlier releases have no row either. So it counts as lost only if the books had no account when a gap began,
+    /// and have some that were all last written in it.
+    async fn has_lost_row(&self) -> Result<bool, Error> {
+        let client = &self.0.client;
+        let history = client.history_from(Position::of(keys::origin()), Via::Route).await?;
+        let cuts = history.gaps.iter().map(|gap| gap.intact_through);
+        // An estimate of format 9 can lie before the beginning.
+        let Some(cut) = cuts.filter(|cut| *cut >= history.began).min() else { return Ok(false) };
+        let look = async || {
+            let (now, is_in_gap) =
+                (client.clock().await?.latest, |at| history.gap_at(at).is_some());
+            let is_lost = !has_account(client, now, |written| !is_in_gap(written)).await?
+                && has_account(client, now, |_| true).await?
+                && !has_account(client, cut, |_| true).await?;
+            if is_lost {
+                tracing::error!(
+                    "a recovery has lost the first write to these books, so they may be a part of an import, and \
+                     clients are shut out. Begin again with an empty cluster, or move them there with `tallydb export`"
+                );
+            }
+            Ok(is_lost)
+        };
+        self.0.has_lost_row.get_or_try_init(look).await.copied()
+    }
+
     #[inline]
     fn knows(&self, what: Known) -> bool {
         self.0.known.load(Relaxed) == what as u8
@@ -148,4 +182,20 @@ impl ImportGate {
     fn learn(&self, what: Known) {
         self.0.known.fetch_max(what as u8, Relaxed);
     }
+}
+
+/// Whether the books had an account at `at` whose last write passes `test`.
+async fn has_account(
+    client: &Client,
+    at: Timestamp,
+    test: impl Fn(Timestamp) -> bool,
+) -> Result<bool, Error> {
+    let (mut scan, kind) = (Scan::new(keys::span()), ScanKind::Rows(PAGE_ROWS));
+    while let Some(page) = client.next_page(&mut scan, at, kind, Via::RouteWithRetries).await? {
+        let Scanned::Rows(rows) = page else { return Err(Error::Unintelligible) };
+        if rows.iter().any(|(_, head)| test(head.written)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
