@@ -481,6 +481,7 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [429](bug-429-place-lost-with-the-coordinator.md): a queued write loses its place whenever its coordinator's lease moves
 - [495](bug-495-nodes-count-dead-leases.md): the lists of nodes counted a dead range's lease and load
 - [498](bug-498-wrong-table-binds.md): a wrong table of regions could not be mended while nodes were down
+- [675](bug-675-most-disks-stall.md): a stall of most disks cost every lease
 
 ## Transactions, ports and the rest
 

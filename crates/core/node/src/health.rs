@@ -2,8 +2,11 @@
 //!
 //! Each heartbeat response brings a [`HealthSample`] of the peer, and the node judges itself by
 //! comparison. A node whose disk is much slower than its peers', or whose clock is much less
-//! certain, is *unfit*, and transfers its leases away. If all disks are slow, leases stay where they
-//! are. A node whose disk hangs, or whose clock is unusable or in [`quarantine`], is *unable*, and does not serve.
+//! certain, is *unfit*, and transfers its leases away. A node whose disk hangs, or whose clock is unusable or in
+//! [`quarantine`], is *unable*, and does not serve.
+//!
+//! If most disks are slow, leases stay where they are. Every quorum then has a slow disk, so no other leader would
+//! commit sooner, and an election takes several syncs.
 
 pub(crate) mod engine_watch;
 pub(crate) mod peer_timer;
@@ -11,7 +14,7 @@ pub(crate) mod quarantine;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tally_range::{Fitness, Renewal};
+use tally_range::{Fitness, Renewal, timing::COMMIT_TIMEOUT};
 use tally_types::{Interval, NodeId, Now, Timestamp, Uptime, testhooks::reached};
 
 use crate::{
@@ -28,8 +31,23 @@ const UNFIT_AFTER: Duration = Duration::from_millis(500);
 const UNFIT_COOLDOWN: Duration = Duration::from_secs(3);
 /// A log sync that has taken this long makes the node slow, or unfit if its peers are faster.
 const SLOW_SYNC: Duration = Duration::from_millis(400);
-/// A log sync that has taken this long makes the node unable to serve.
+/// A log sync that has taken this long makes the node unable to serve, if its peers are faster. Otherwise that
+/// takes [`COMMIT_TIMEOUT`], when its leaders would step down in any case.
 const HUNG_SYNC: Duration = Duration::from_millis(1000);
+/// A disk is slower than another if its syncs take this many times as long.
+const SLOWER_BY: u32 = 4;
+
+/// The sample that a node shows its peers, given its `own` and the slowest of its recent syncs.
+///
+/// A peer judges its disk by its slowest sync. An average rises only after several, so between two slow syncs this disk
+/// would pass for a fast one.
+pub(crate) fn shown_sample(own: HealthSample, slowest: Duration) -> HealthSample {
+    let is_slow = slowest > SLOW_SYNC / SLOWER_BY;
+    HealthSample {
+        sync_time: if is_slow { slowest.max(own.sync_time) } else { own.sync_time },
+        ..own
+    }
+}
 
 #[derive(Debug)]
 struct PeerHealth {
@@ -142,12 +160,12 @@ impl HealthMonitor {
     /// unfinished sync.
     pub fn review(&mut self, own: HealthSample, stalled: Duration, now: Uptime) {
         self.note_clock(own);
-        self.hung = stalled > HUNG_SYNC;
+        let slower = self.is_slower(own.sync_time);
+        self.hung = stalled > if slower || self.hung { HUNG_SYNC } else { COMMIT_TIMEOUT };
 
         let epsilon = |sample: HealthSample| sample.clock.map_or(Duration::MAX, Interval::epsilon);
-        let slower = self.is_slower(own.sync_time);
-        let worse = slower || self.is_worse(epsilon(own), epsilon, 2, Duration::from_millis(8));
-        if worse {
+        let more_certain = self.count_better(epsilon(own), epsilon, 2, Duration::from_millis(8));
+        if slower || (more_certain > 0 && more_certain * 2 >= self.peers.len()) {
             self.worse_since.get_or_insert(now);
         } else {
             self.worse_since = None;
@@ -174,24 +192,24 @@ impl HealthMonitor {
         self.retest_at.take_if(|at| now >= *at).is_some()
     }
 
-    /// When every disk stalls, as a shared one does, moving leases only adds to the trouble.
+    /// Whether the peers whose disks are much faster could make a quorum by themselves.
     fn is_slower(&self, sync_time: Duration) -> bool {
-        self.is_worse(sync_time, |sample| sample.sync_time, 4, Duration::from_millis(20))
+        let slack = Duration::from_millis(20);
+        self.count_better(sync_time, |it| it.sync_time, SLOWER_BY, slack) * 2 > self.peers.len()
     }
 
-    /// Whether a measure is well above that of the better half of the peers.
-    fn is_worse(
+    /// The peers whose `measure` is well below the node's `own`.
+    fn count_better(
         &self,
         own: Duration,
         measure: impl Fn(HealthSample) -> Duration,
         factor: u32,
         slack: Duration,
-    ) -> bool {
+    ) -> usize {
         let bar = |health: &PeerHealth| {
             measure(health.sample).saturating_mul(factor).saturating_add(slack)
         };
-        let better = self.peers.values().filter(|health| own > bar(health)).count();
-        better > 0 && better * 2 >= self.peers.len()
+        self.peers.values().filter(|health| own > bar(health)).count()
     }
 
     pub fn read(&mut self, reading: Option<Interval>) {

@@ -48,6 +48,7 @@ mod scenarios;
 mod seeds;
 mod sizes;
 mod slow_and_far;
+mod slow_disks;
 mod slow_engine;
 mod slow_feed;
 mod sound_engine;

@@ -19,6 +19,7 @@ use tally_types::{Map, NodeId, RangeId, Uptime, testhooks::reached};
 use super::Node;
 use crate::admission::limits::BACKLOG_STOPS_LEASES;
 use crate::{
+    health::shown_sample,
     net::{
         delta_list::DeltaExchange,
         frame::{CoalescedHeartbeat, CoalescedHeartbeatResponse, HealthSample},
@@ -274,7 +275,7 @@ impl Node {
             renewal: Renewal { ceiling: self.host.ceiling.synced(), ..renewal },
             has_noted,
             responses: self.heartbeat_codec.following(from).send(responses),
-            sample: self.health_sample(),
+            sample: shown_sample(self.health_sample(), self.host.stores.sync_time),
         };
         self.outbox.to(from).heartbeat_responses.push(coalesced);
     }
