@@ -63,7 +63,7 @@ def send(rig):
 
 
 def place_ranges(rig):
-    """Only the range that is to go back has replicas on nodes 1 to 3."""
+    """Only what is to go back has replicas on nodes 1 to 3."""
     if MODE == "record":
         for batch in range(4):
             rig.ok("/v1/transfers/batch", {"transfers": [transfer(f"m{batch}-{n}", 1, 3, 1, metadata=os.urandom(150).hex()) for n in range(150)]})
@@ -74,9 +74,11 @@ def place_ranges(rig):
         rig.add(id, zone=id - 5).start()
     rig.ready(60), time.sleep(5)
     ranges = [it["id"] for it in json.loads(cli(rig, "range", "list", "--json"))["ranges"]]
+    # Placement may have cut at the payer's first key, and then its lowest ids lie in the second range of the ledger.
+    doomed = {"record": ranges[1:3], "reference": ranges[1:2]}.get(MODE, ranges[-1:])
     for id in ranges:
         for old in (1, 2, 3):
-            source, target = (old + 5, old) if id == ranges[1 if MODE in ("record", "reference") else -1] else (old, old + 5)
+            source, target = (old + 5, old) if id in doomed else (old, old + 5)
             cli(rig, "range", "move", id, "--from", source, "--to", target)
 
 

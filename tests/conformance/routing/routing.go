@@ -38,7 +38,7 @@ func (s Session) Send(calls ...Call) {
 	payload := number(uint64(len(calls)))
 	for _, call := range calls {
 		*s.serial++
-		payload += number(*s.serial<<8|1) + string(call)
+		payload += number(*s.serial<<8|1) + string(call) + number(0) // It has waited for no time.
 	}
 	_ = s.stream.Send(map[string]any{"payload": []byte(payload)})
 }

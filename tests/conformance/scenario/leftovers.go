@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tallydb/conformance/check"
 	"tallydb/conformance/history"
 	"tallydb/conformance/lab"
@@ -59,9 +61,13 @@ func (r *run) twin() *run {
 		r.signal(syscall.SIGSTOP, running...)
 		defer r.signal(syscall.SIGCONT, running...)
 		r.sleep(100, 100)
+		// All at once, since clients' deadlines run meanwhile.
+		var copying errgroup.Group
 		for _, node := range r.everyNode() {
-			twin.lab.Node(node).ReplaceDisk(liveCopy(r, node))
+			node := node
+			copying.Go(func() error { return lab.Catch(func() { twin.lab.Node(node).ReplaceDisk(liveCopy(r, node)) }) })
 		}
+		lab.Must(copying.Wait())
 	})
 	if err != nil {
 		lab.Fail("%v; lab down: %v", err, twin.lab.Try("down"))
