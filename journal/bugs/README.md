@@ -51,6 +51,7 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [293](bug-293-query-not-utf8.md): a query that was not UTF-8 found another name
 - [294](bug-294-declined-hold-expires.md): a declined hold had an expiry in SQL
 - [389](bug-389-first-ranges-clock.md): feeds and SQL on sound ranges waited for the ledger's first range
+- [640](bug-640-gates-after-a-restart.md): a restarted node took no payment while the ledger's last range was down
 - [446](bug-446-read-committed.md): under `READ COMMITTED`, a later query missed an acknowledged transfer
 - [447](bug-447-business-date-in-sql.md): the manual's SQL for a business date gave another total than the API
 - [448](bug-448-conversions-in-sql.md): like conversions showed in SQL as dollars or euros at random

@@ -38,6 +38,8 @@ struct State {
     /// When it was stored as done, or as anything if the books are newer. A look at this is all that a request costs
     /// from then on.
     done: SetOnce<Timestamp>,
+    /// Set if an earlier process saw it done. No request then waits for the row, except for the index of old captures.
+    done_earlier: SetOnce<()>,
     /// Set once the books are known to have any progress, and so not to be blank.
     has_begun: SetOnce<()>,
     /// The bound of what format 9 stored.
@@ -66,11 +68,17 @@ impl Backfill {
             client,
             has_minted_name,
             done,
+            done_earlier: SetOnce::new(),
             has_begun,
             through,
             blank_at,
             has_old_captures,
         }))
+    }
+
+    /// Opens the gate, on the word of an earlier process that saw the migration done in this cluster.
+    pub fn note_done_earlier(&self) {
+        _ = self.0.done_earlier.set(());
     }
 
     /// Whether the node knows of a migration that has begun and is unfinished.
@@ -82,6 +90,7 @@ impl Backfill {
     #[inline]
     pub fn holds_back(&self, request: &Request) -> bool {
         !self.0.done.initialized()
+            && !self.0.done_earlier.initialized()
             && Need::of(request)
                 .is_some_and(|need| need == Need::Backfill || !self.0.has_begun.initialized())
     }

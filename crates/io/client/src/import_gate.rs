@@ -66,6 +66,11 @@ impl ImportGate {
         Self(Arc::new(State { client, known, looked_at, has_lost_row }))
     }
 
+    /// Opens the gate, on the word of an earlier process that saw it open in this cluster.
+    pub fn note_open_earlier(&self) {
+        self.learn(Known::Open);
+    }
+
     /// Follows the row, and returns once the gate is open.
     pub async fn run(self) {
         while !self.knows(Known::Open) {

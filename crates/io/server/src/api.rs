@@ -8,6 +8,7 @@ mod cluster;
 mod convert;
 pub mod cursors;
 pub mod digest;
+pub mod gates;
 mod holds;
 mod keys;
 mod ledger;
@@ -25,7 +26,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tally_client::{Backfill, Client, Error, ImportGate, Mediator};
+use tally_client::{Client, Error, Mediator};
 use tally_types::Overload;
 use tokio_util::sync::CancellationToken;
 
@@ -44,7 +45,6 @@ use crate::{
     health::Health,
     history::{self, KnownHistory},
     metrics::Metrics,
-    peer::Peers,
     proto::Problem,
     request_context::within_clients,
     slots::{Slot, Slots},
@@ -90,13 +90,6 @@ impl Api {
         tokio::spawn(slow_log::log_commits(health.inbox.clone(), config.slow_commit));
         let timeout = config.request_timeout;
         let gateway = gateway.with_timeout(timeout);
-        let backfill = start_backfill(for_feeds, health.peers.clone());
-        let import_gate = ImportGate::new(for_feeds.clone());
-        tokio::spawn(import_gate.clone().run());
-        for pool in [&gateway, for_feeds] {
-            pool.wait_for(backfill.clone());
-            pool.guard_imports_by(import_gate.clone());
-        }
         let (peers, for_log) = (health.peers.clone(), for_feeds.with_timeout(timeout));
         tokio::spawn(async move { peers.late_entries.write(&for_log).await });
         let tokens = authorizer.clone();
@@ -190,14 +183,4 @@ async fn look_for_tenants(gateway: Client) {
     while !matches!(gateway.look_for_tenants().await, Ok(true)) {
         tokio::time::sleep(INTERVAL).await;
     }
-}
-
-fn start_backfill(client: &Client, peers: Arc<Peers>) -> Backfill {
-    let warn = |error: &Error| {
-        tracing::warn!(%error, "the migration of the books has failed, and goes on; payments wait for it");
-    };
-    let backfill = Backfill::new(client.clone(), move || peers.has_minted_name());
-    problem::BACKFILL.get_or_init(|| backfill.clone());
-    tokio::spawn(backfill.clone().run(warn));
-    backfill
 }

@@ -8,6 +8,7 @@
 //! | `identity.proposed` | What both would say, if they are lost and the store is this node's. |
 //! | `addresses` | Where the cluster's nodes last were, in case no seed answers. |
 //! | `zones` | Their zones, in case some stay down. |
+//! | `books-open` | The cluster's name, once the node has seen that its books await no import and no migration. |
 //! | `archive-folder` | The cluster's folder in the archive, once the node has seen it. |
 //! | `decommissioned` | The cluster's name, and the nodes that it refuses. |
 //! | `decommissioned-by-plan` | The same for a recovered cluster, until a node has run in that. |

@@ -19,7 +19,7 @@ use crate::{
     Config, IdInUse,
     access::Authorizer,
     advice,
-    api::Api,
+    api::{Api, gates},
     backups::Backups,
     body,
     boot_token::TokenFile,
@@ -167,6 +167,7 @@ impl Server {
         health.report_expiry();
         let metrics = Metrics::new(&config, self.identity.as_ref());
         let stop = CancellationToken::new();
+        gates::start([&gateway, &unlimited], peers.clone(), &dir, &config.cluster);
         let api = Arc::new(Api::new(
             &gateway,
             &unlimited,

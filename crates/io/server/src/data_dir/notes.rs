@@ -1,7 +1,7 @@
 //! The small files in which a process leaves word for the next.
 //!
 //! Only a file that is absent says "none". One that is damaged, or cannot be read, is an error. A node
-//! ignores that error for `addresses`, `zones` and `token-path`, which it can write again from what it knows. The
+//! ignores that error for `addresses`, `zones`, `books-open` and `token-path`, which it can write again. The
 //! other notes that it parses are kept twice, since after a blackout all nodes wait for one that stays down.
 
 use std::{
@@ -44,6 +44,15 @@ impl DataDir {
     pub fn write_zones(&self, zones: &BTreeMap<NodeId, u16>) -> io::Result<()> {
         let lines: String = zones.iter().map(|(node, zone)| format!("{node}={zone}\n")).collect();
         self.write_note("zones", &lines)
+    }
+
+    /// Whether an earlier process saw both [gates](crate::api::gates) open in this `cluster`. A recovery gives it another name.
+    pub fn were_books_open(&self, cluster: &str) -> bool {
+        self.read_note("books-open", |text| Some(text == cluster)).unwrap_or(false)
+    }
+
+    pub fn mark_books_open(&self, cluster: &str) -> io::Result<()> {
+        self.write_note("books-open", cluster)
     }
 
     /// Where the last process kept its boot token. Formats 9 and 10 did not say.
@@ -215,6 +224,17 @@ mod tests {
                 fs::remove_file(home.path().join(name)).unwrap();
             }
         }
+    }
+
+    #[test]
+    fn books_are_known_to_be_open_only_in_the_cluster_that_a_sound_note_names() {
+        let home = tempfile::tempdir().unwrap();
+        let dir = DataDir::open(home.path(), "east", 1).unwrap();
+        assert!(!dir.were_books_open("east"));
+        dir.mark_books_open("east").unwrap();
+        assert!(dir.were_books_open("east") && !dir.were_books_open("west"));
+        fs::write(home.path().join("books-open"), "damaged").unwrap();
+        assert!(!dir.were_books_open("east"));
     }
 
     #[test]
