@@ -57,7 +57,7 @@ lint-tools:
 	@scripts/setup.sh deny go
 
 test-tools:
-	@scripts/setup.sh deny go outside sql
+	@scripts/setup.sh deny go kafka outside sql
 
 # These take seconds, and link no RocksDB.
 lint-text: setup
@@ -154,7 +154,7 @@ test-conformance:
 ## Stages every fault of tests/faults. Those that cut a disk's power need root.
 faults: build libraries $(if $(TALLYDB_OLD),,target/release/tallydb-0.1.0) $(if $(TALLYDB_PREVIOUS),,target/release/tallydb-05fafd51) \
 		$(if $(TALLYDB_FORMAT_11),,target/release/tallydb-2fc6029d)
-	@scripts/setup.sh faults
+	@scripts/setup.sh faults kafka
 	cd crates/io/server/console/test && npm ci --silent
 	bash -ec '. scripts/toolchain.sh && PATH=$$PATH:$$tools:/usr/sbin tests/faults/run'
 

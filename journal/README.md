@@ -138,6 +138,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [backup-by-nodes.md](backup-by-nodes.md): backups and restores as tasks for the nodes, resuming, and layers that cost what has changed
 - [change-feed.md](change-feed.md): every commit in one order, with no log of its own
 - [digest.md](digest.md): a multiset hash of the feed, for auditors
+- [events.md](events.md): Kafka and webhooks, and a cursor that is kept under a name
 - [pushed-feed.md](pushed-feed.md): a stream from each node, and a ceiling on each disk
 - [errors-for-operators.md](errors-for-operators.md): what the tools say with no majority, or with no `init`
 - [ordinary-mistakes.md](ordinary-mistakes.md): the order of legs, moments in the wrong unit, and misspelt parameters

@@ -6,6 +6,7 @@
 #   lld       the linker that keeps SQL out of link-time optimisation (see scripts/rustc)
 #   outside   what the tests of the console, the alerts and the client libraries need
 #   sql       the clients that the SQL port and the tutorial are tested with, and the PostgreSQL that it is compared with
+#   kafka     the broker that events are tested with, which Maven fetches
 #   faults    the system's tools that tests/faults stages faults with
 #   postgres  what the benchmark against PostgreSQL needs
 #   package   what scripts/package.sh needs
@@ -83,6 +84,11 @@ if wants installs; then
         has "${need%:*}" || packages+=("${need#*:}")
     done
 fi
+if wants kafka; then
+    has javac || packages+=(default-jdk-headless)
+    has mvn || packages+=(maven)
+    has openssl || packages+=(openssl)
+fi
 lacks_promtool=
 if wants outside; then
     for need in chromium:chromium go:golang-go ip:iproute2 javac:default-jdk-headless jq:jq mvn:maven \
@@ -131,4 +137,5 @@ if wants lld && find_rust && ! find_lld >/dev/null && has apt-get; then
     packages=("lld-$(llvm_version)") lacks_postgres= lacks_promtool=
     install_from_debian
 fi
+! wants kafka || tests/faults/events/kafka/fetch.sh >/dev/null
 ! wants sql || needs crates/tallydb/tests/ports/sql/requirements.txt

@@ -78,6 +78,11 @@ pub fn all_of<T>(results: Vec<Result<T, Error>>) -> anyhow::Result<Vec<T>> {
     }
 }
 
+/// Whether the cluster could not serve a request, which may work later.
+pub fn is_transient(error: &anyhow::Error) -> bool {
+    code(error) == 4.into()
+}
+
 pub fn code(error: &anyhow::Error) -> ExitCode {
     ExitCode::from(match error.downcast_ref() {
         Some(Error::Invalid(_) | Error::IdConflict(_)) => 2,

@@ -13,13 +13,11 @@ use std::time::Duration;
 use tally_client::{
     Client, Cluster, Denial, Expected, Invalid, When,
     feed::{ALL_ACCOUNTS, MAX_CHANGES},
+    until_answered,
 };
 
 use self::{lines::Added, seal::SealedOutput};
-use crate::{
-    output::Output,
-    remote::{Verb, until_answered},
-};
+use crate::{output::Output, remote::Verb};
 
 const REFUSAL: &str = "the books cannot be exported";
 

@@ -12,6 +12,7 @@ mod admin;
 mod audit;
 mod backup;
 mod cert;
+mod cursors;
 mod demo;
 mod dev;
 mod digest;
@@ -100,11 +101,16 @@ enum Command {
     Statement(Remote<statement::Statement>),
     /// Sum every balance at one moment, or give a trial balance by class of accounts
     Audit(Remote<audit::Audit>),
-    /// Print everything that commits, in order of timestamp, as JSON lines
+    /// Print everything that commits, in order of timestamp, as JSON lines, or deliver it to Kafka
+    /// or a webhook
     ///
-    /// It goes on until it is stopped, and waits out failures. To resume later, use
-    /// --print-cursors, and give --cursor the last one that you stored.
+    /// It goes on until it is stopped, and waits out failures. To resume printing later, use
+    /// --print-cursors, and give --cursor the last one that you stored. With --to it resumes by
+    /// itself; see docs/developers/events.md.
     Feed(Remote<feed::Feed>),
+    /// List and remove the names under which `feed --to` keeps its cursors
+    #[command(visible_alias = "cursors")]
+    Cursor(Remote<cursors::Cursors>),
     /// Print the whole books as JSON lines, for `import`
     ///
     /// They have the outcome of every request, and end with a seal. Stop the clients first.
@@ -164,6 +170,8 @@ impl Command {
         match &self {
             Self::Start(ConfigArgs(config)) => config.log_format.start("info"),
             Self::TimeServer(args) => args.log_format.start("info"),
+            // The sender reports each failure of the Kafka client's.
+            Self::Feed(_) => LogFormat::Text.start("error,tally_events=info,rskafka=off"),
             _ => LogFormat::Text.start("error"),
         }
         match self {
@@ -193,6 +201,7 @@ impl Command {
             Self::Statement(remote) => remote.run(),
             Self::Audit(remote) => remote.run(),
             Self::Feed(remote) => remote.run(),
+            Self::Cursor(remote) => remote.run(),
             Self::Export(remote) => remote.run(),
             Self::Import(remote) => remote.run(),
             Self::Digest(args) => digest::run(args),

@@ -12,7 +12,11 @@ use tally_server::{ClusterArgs, ClusterDescription};
 use tally_types::Member;
 use tonic::{Code, Response, Status};
 
-use crate::{exit::No, outage, output::Output};
+use crate::{
+    exit::{self, No},
+    outage,
+    output::Output,
+};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
@@ -23,6 +27,11 @@ pub trait Verb: clap::Args {
     /// Whether it is what an operator runs to find out what is wrong, and so must say something
     /// useful even if the cluster cannot serve it.
     fn is_diagnostic(&self) -> bool {
+        false
+    }
+
+    /// Whether it is a service, which waits for a cluster that is down when it starts.
+    fn waits_for_cluster(&self) -> bool {
         false
     }
 
@@ -61,7 +70,15 @@ impl<V: Verb> Remote<V> {
         self.verb.take_addresses(self.cluster.addresses()?);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(async {
-            let mut client = self.cluster.connect().await?;
+            let mut client = loop {
+                match self.cluster.connect().await {
+                    Err(error) if self.verb.waits_for_cluster() && exit::is_transient(&error) => {
+                        eprintln!("tallydb: {error:#}; trying again");
+                    }
+                    connected => break connected?,
+                }
+                tokio::time::sleep(RETRY_PAUSE).await;
+            };
             if let Some(timeout) = self.timeout {
                 client = client.with_timeout(timeout);
             }
@@ -102,19 +119,6 @@ pub fn answer<T>(result: Result<Response<T>, Status>) -> anyhow::Result<T> {
         }
         _ => Error::OutcomeUnknown.into(),
     })
-}
-
-/// Tries for as long as the errors are transient.
-pub async fn until_answered<T>(
-    mut attempt: impl AsyncFnMut() -> Result<T, Error>,
-) -> Result<T, Error> {
-    loop {
-        match attempt().await {
-            Err(error) if error.is_passing() => eprintln!("tallydb: {error}; trying again"),
-            result => return result,
-        }
-        tokio::time::sleep(RETRY_PAUSE).await;
-    }
 }
 
 /// Takes nanoseconds since the Unix epoch, or an RFC 3339 time.

@@ -24,7 +24,8 @@ use tally_types::{
 };
 
 use crate::{
-    AccountId, Change, Day, Error, PeriodClosing, Transfer, keys, memo::TransferMemo, write::Write,
+    AccountId, Change, Day, Error, PeriodClosing, Transfer, cursor_name::CursorName, keys,
+    memo::TransferMemo, write::Write,
 };
 
 /// The first byte of the keys of actions on accounts.
@@ -82,6 +83,8 @@ pub enum Operation {
     RotateToken { name: String, overlap: std::time::Duration },
     /// Having ranges go on without these nodes after a blackout. It is logged once the directory serves.
     PresumeLost(Vec<NodeId>),
+    /// Removing a [named cursor](crate::named_cursor).
+    RemoveCursor { name: String },
 }
 
 impl Operation {
@@ -94,6 +97,9 @@ impl Operation {
                 Self::of_record(&transaction.id, &transaction.memo)
             }
             Request::Data(DataRequest::Write(op)) => {
+                if let Some(name) = CursorName::removed_by(op) {
+                    return Some(Self::RemoveCursor { name: name.to_string() });
+                }
                 let Action::Put { minimum: ..0, .. } = op.action else { return None };
                 keys::parse_account(&op.key).map(Self::OpenUnlimited)
             }
@@ -240,6 +246,7 @@ impl Operation {
                 ("rotate_token", format!("{name}, with an overlap of {overlap:?}"))
             }
             Self::RevokeToken { name } => ("revoke_token", name.clone()),
+            Self::RemoveCursor { name } => ("remove_cursor", name.clone()),
             Self::Backup => ("backup", String::new()),
             Self::Restore(backup) => ("restore", format!("backup {backup}")),
             Self::CallOffRestore => ("call_off_restore", String::new()),

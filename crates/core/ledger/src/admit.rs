@@ -12,7 +12,7 @@ use crate::{
     imported::{self, Origin},
     keys,
     memo::TransferMemo,
-    metadata, parse_row_value,
+    metadata, named_cursor, parse_row_value,
     write::Write,
 };
 
@@ -77,6 +77,7 @@ fn admit_data(request: &DataRequest) -> Result<(), Invalid> {
         DataRequest::Write(op) if op.key == keys::calendar() => {
             require(Calendar::adopted_by(op).is_some(), "op", "does not give the books a calendar")
         }
+        DataRequest::Write(op) if named_cursor::is_key(&op.key) => named_cursor::admit(op),
         DataRequest::Write(op) => require(is_opening(op), "op", "does not open an account"),
         DataRequest::Find(key) => {
             require(keys::parse_record(key).is_some(), "key", "does not name a record")
@@ -84,6 +85,7 @@ fn admit_data(request: &DataRequest) -> Result<(), Invalid> {
         DataRequest::Read { key, .. } if is_about_account(key) => Ok(()),
         DataRequest::Read { key, .. } if keys::is_of_all_dates(key) => Ok(()),
         DataRequest::Read { key, .. } if [keys::origin(), keys::calendar()].contains(key) => Ok(()),
+        DataRequest::Read { key, .. } if named_cursor::CursorName::of_key(key).is_some() => Ok(()),
         DataRequest::Read { key, .. } => admit_row(key),
         DataRequest::History { key, limit, .. } | DataRequest::HistoryAfter { key, limit, .. } => {
             // A statement looks one entry ahead, to learn whether there is another page.
@@ -220,6 +222,9 @@ fn admit_scan(span: &Span, kind: ScanKind) -> Result<(), Invalid> {
         ScanKind::Checksum => return Ok(()),
         ScanKind::LastChange(_) => return Err(nodes_only()),
         ScanKind::Rows(limit) if is_among_actions(span) || is_in_one_index(span) => {
+            return admit_limit(limit, MAX_PAGE);
+        }
+        ScanKind::Rows(limit) if named_cursor::is_listing(span, kind) => {
             return admit_limit(limit, MAX_PAGE);
         }
         ScanKind::Sum | ScanKind::Subtotals(_) if is_in_one_index(span) => return Ok(()),

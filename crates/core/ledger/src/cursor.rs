@@ -111,6 +111,21 @@ impl Cursor {
         Self { at: self.end.unwrap_or(self.at), ..self }
     }
 
+    /// Whether `history` itself gave it out.
+    pub fn is_of(&self, history: &History) -> bool {
+        (self.cluster, self.began) == (stable_hash(&history.cluster), history.began)
+    }
+
+    /// Whether it points before `other`, in the same history.
+    pub fn is_behind(&self, other: &Self) -> bool {
+        (self.cluster, self.began) == (other.cluster, other.began) && self.at < other.at
+    }
+
+    /// The last moment that its history is known to share with `history`, which comes from it.
+    pub fn parting_from(&self, history: &History) -> Timestamp {
+        history.shared_with(self.cluster.into()).unwrap_or(history.began.previous())
+    }
+
     /// Where the cursor points in a listing of `history`. `None` is the beginning.
     pub fn place_in(
         &self,

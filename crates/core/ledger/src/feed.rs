@@ -16,7 +16,7 @@
 //! ```
 //!
 //! A consumer's [`Cursor`](crate::Cursor) is the timestamp `after`, and its history. It names no node, range or log index, so
-//! no failover, split or restart affects it, and the cluster keeps nothing for a consumer.
+//! no failover, split or restart affects it, and the cluster needs to keep nothing for a consumer.
 //!
 //! # Catching up
 //!
@@ -31,13 +31,15 @@
 //!
 //! [millwheel]: https://doi.org/10.14778/2536222.2536229
 
+mod entry;
 mod event;
 mod frontier;
 mod pager;
 mod streams;
 mod window;
 
+pub use entry::AccountEntry;
 pub use event::{Event, Kind};
-pub use pager::{MAX_CHANGES, Page, Pager};
+pub use pager::{Item, MAX_CHANGES, Page, Pager};
 pub use streams::{CatchUp, Streams, Ticket};
 pub use window::Window;

@@ -33,6 +33,8 @@
 //! 0d | 01                                       whether the books came from an export, and which
 //! 0d | 02 | account | age | hash                a capture of format 9 that took nothing from this account of its hold
 //! 0d | 03                                       the calendar
+//! 0e | name                                     a named cursor
+//! 0f | namespace, big-endian | name             the same, of a tenant
 //! ```
 //!
 //! A payer's records lie beside its row, so the range that coordinates a transfer usually holds
@@ -74,6 +76,10 @@ pub const CORRECTION_PREFIX: u8 = 11;
 pub const NAMESPACES_PREFIX: u8 = 12;
 /// The first byte of the keys of what is known of where the books came from.
 const PROVENANCE_PREFIX: u8 = 13;
+/// The first byte of the keys of unconfined callers' [named cursors](crate::named_cursor).
+pub(crate) const CURSOR_PREFIX: u8 = 14;
+/// The same for tenants'.
+pub(crate) const TENANT_CURSOR_PREFIX: u8 = 15;
 
 const RECORD: u8 = 0;
 const ROW: u8 = 1;
@@ -214,12 +220,13 @@ pub fn old_captures() -> Span {
     Span { start, end }
 }
 
-/// Whether clients' requests make this row or record. The others are what the nodes note about the cluster and the books.
+/// Whether clients' requests make this row or record of the books. The others are notes about the cluster, the books and their readers.
 pub fn is_of_clients(key: &[u8]) -> bool {
     !matches!(
         key,
         [] | [REFERENCE_PREFIX]
             | [DIRECTORY_PREFIX | ACTION_PREFIX | NAMESPACES_PREFIX | PROVENANCE_PREFIX, ..]
+            | [CURSOR_PREFIX | TENANT_CURSOR_PREFIX, ..]
     )
 }
 

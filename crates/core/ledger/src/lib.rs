@@ -55,6 +55,7 @@
 //! | [`Calendar`] | A row that never changes, with the offsets of the ledger's time zone |
 //! | [`PeriodClosing`] | A write to one row, which every dated transfer checks |
 //! | [`Audit`] | A sum over all rows, at one timestamp |
+//! | A [`named_cursor`] | A row that only a compare-and-swap changes |
 //! | [`feed`] | The records and lone writes of a span of time, merged by timestamp |
 //!
 //! [`keys`] has the layout. Holds and amendments add no check to a transfer, because a leg already
@@ -127,6 +128,7 @@ mod calendar;
 mod change;
 pub mod cross_check;
 mod cursor;
+mod cursor_name;
 pub mod dates;
 mod day;
 mod error;
@@ -142,6 +144,7 @@ mod leg;
 mod memo;
 pub mod metadata;
 mod name;
+pub mod named_cursor;
 mod opening;
 mod period;
 pub mod pointer;

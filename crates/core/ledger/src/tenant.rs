@@ -10,6 +10,7 @@
 //! | Tags | Any. It sees the postings that debit its accounts |
 //! | Outsiders' transfers and holds | [Excerpts](crate::excerpt) of those that debit its accounts |
 //! | Users' keys | Those that start with [its prefix](Tenant::key_prefix) |
+//! | [Named cursors](crate::named_cursor) | Those of its namespace |
 //! | The ids of commits of those | [Its own](CommitIds), which it shares with unconfined callers that write only its keys |
 //! | The bounds of ranges | [Redacted](Tenant::redact) ones |
 
@@ -63,7 +64,14 @@ impl Access {
     /// must not clash with theirs, nor lie in their namespaces, and a commit of their keys [shares its id](CommitIds).
     #[inline]
     pub fn of_unconfined(request: &Request) -> Self {
-        let Request::Data(DataRequest::Commit(it)) = request else { return Self::Direct };
+        let it = match request {
+            Request::Data(DataRequest::Commit(it)) => it,
+            // It may remove a tenant's named cursor, but not save one.
+            Request::Data(DataRequest::Write(op)) if op.action != Action::Delete => {
+                return Self::direct_if(op.key.first() != Some(&keys::TENANT_CURSOR_PREFIX));
+            }
+            _ => return Self::Direct,
+        };
         if CommitIds::of_transaction(it).is_some() {
             return Self::Mediated;
         }
@@ -276,6 +284,7 @@ fn is_by_account(prefix: u8) -> bool {
             | TERMS_PREFIX
             | TALLY_PREFIX
             | CORRECTION_PREFIX
+            | keys::TENANT_CURSOR_PREFIX
     )
 }
 

@@ -43,6 +43,12 @@ pub struct Followed {
 }
 
 impl Followed {
+    /// Keeps only the timestamp, and leaves all the spans for the consumer to scan.
+    pub fn leave_unscanned(&mut self) {
+        self.unscanned.append(&mut self.complete);
+        self.commits.clear();
+    }
+
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
         let commits: usize = self.commits.iter().map(Committed::bytes).sum();

@@ -49,7 +49,7 @@ reasons! {
     CommitWait = "commit_wait",
     /// The storage engine is behind, with writes or with queries.
     EngineBacklog = "engine_backlog",
-    /// Users' keys and values are being written too fast.
+    /// Users' keys and values, or an auditor's named cursors, are being written too fast.
     WriteRate = "write_rate",
     /// Too many reads wait for their timestamps to come.
     EarlyReads = "early_reads",

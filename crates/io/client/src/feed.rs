@@ -14,6 +14,7 @@
 //!
 //! [`tally_ledger::feed`] says how it works, and has the logic. This module makes the calls.
 
+mod entries;
 mod reader;
 
 use std::{
@@ -25,12 +26,17 @@ use std::{
 };
 
 use futures::future::{Either, select};
-pub use tally_ledger::feed::{Event, Kind, MAX_CHANGES};
-use tally_ledger::{AccountId, Cursor, Error, Invalid, Listing, Start, feed::Pager, keys};
+pub use tally_ledger::feed::{AccountEntry, Event, Kind, MAX_CHANGES};
+use tally_ledger::{
+    AccountId, Cursor, Error, Invalid, Listing, Start,
+    feed::{Item, Pager},
+    keys,
+};
 use tally_types::{Failure, History, Request, Response, Timestamp};
 use tokio::sync::Semaphore;
 
-use self::reader::{Reader, Resources};
+pub use self::entries::EntryFeed;
+use self::reader::{Reader, Resources, Scope};
 use crate::{Client, Expected, Runtime, Session, Via, history::place_of};
 
 /// The whole feed.
@@ -50,9 +56,9 @@ pub trait Detach: Runtime {
 
 /// All the changes from where the last page ended, and up to a timestamp.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Page {
+pub struct Page<T = Event> {
     /// Oldest first.
-    pub events: Vec<Event>,
+    pub events: Vec<T>,
     /// Nothing at or below this is still to come.
     pub through: Timestamp,
     /// Where the next page begins.
@@ -84,6 +90,7 @@ pub struct Feed<C: Detach = Session> {
     pub shared_scans: Option<Arc<Semaphore>>,
     client: Client<C>,
     accounts: RangeInclusive<AccountId>,
+    scope: Scope,
     /// Where the next page begins.
     start: Option<Start>,
     /// `None` until the start has been checked against the history.
@@ -101,21 +108,30 @@ impl<C: Detach> Client<C> {
         accounts: RangeInclusive<AccountId>,
         start: Option<Start>,
     ) -> Result<Feed<C>, Invalid> {
-        let tenant = self.cluster.tenant().filter(|_| accounts == ALL_ACCOUNTS);
-        let accounts = tenant.map_or(accounts, |tenant| tenant.accounts());
-        if accounts.is_empty() {
-            return Err(Invalid::new("last_account", "must not be below `first_account`"));
-        }
         Ok(Feed {
             budget: Budget::default(),
             shared_scans: None,
             client: self.clone(),
-            accounts,
+            accounts: self.feed_accounts(accounts)?,
+            scope: Scope::Changes,
             start,
             reader: None,
             history: None,
             is_unfinished: false,
         })
+    }
+
+    /// The accounts that a feed of `accounts` has, for this client.
+    pub fn feed_accounts(
+        &self,
+        accounts: RangeInclusive<AccountId>,
+    ) -> Result<RangeInclusive<AccountId>, Invalid> {
+        let tenant = self.cluster.tenant().filter(|_| accounts == ALL_ACCOUNTS);
+        let accounts = tenant.map_or(accounts, |tenant| tenant.accounts());
+        if accounts.is_empty() {
+            return Err(Invalid::new("last_account", "must not be below `first_account`"));
+        }
+        Ok(accounts)
     }
 }
 
@@ -125,6 +141,12 @@ impl<C: Detach> Feed<C> {
         self.check_history().await.map(drop)
     }
 
+    /// Where the next page begins, as a cursor of this cluster's history.
+    pub async fn cursor(&mut self) -> Result<Cursor, Error> {
+        let history = self.check_history().await?;
+        Ok(Cursor::new(Listing::Changes, &history, self.reader().pager.after()))
+    }
+
     /// The next page, of about `limit` changes at most. It comes as soon as there is a change, or
     /// after about `wait`. If `wait` is zero, a page that is not full has everything that was
     /// acknowledged before the call. So has any page that is empty.
@@ -132,6 +154,10 @@ impl<C: Detach> Feed<C> {
     /// After an error, or if the future is dropped, the next call goes on from the last page. What has
     /// been read is kept, and so are the answers that arrive meanwhile, so that a page comes in the end.
     pub async fn next(&mut self, limit: u32, wait: Duration) -> Result<Page, Error> {
+        self.next_of(limit, wait).await
+    }
+
+    async fn next_of<T: Item>(&mut self, limit: u32, wait: Duration) -> Result<Page<T>, Error> {
         if !(1..=MAX_CHANGES).contains(&limit) {
             return Err(Invalid::new("limit", format!("must be 1 to {MAX_CHANGES}")).into());
         }
@@ -235,7 +261,8 @@ impl<C: Detach> Feed<C> {
         if self.reader.is_none() {
             let named = place_of(&self.client, self.start, Listing::Changes, &history)?;
             let after = named.unwrap_or(history.began.previous());
-            self.reader = Some(Box::new(Reader::new(keys::span_of(first, last), after, named)));
+            self.reader =
+                Some(Box::new(Reader::new(keys::span_of(first, last), self.scope, after, named)));
         }
         Ok(self.history.insert(history).clone())
     }

@@ -169,7 +169,8 @@ impl<C: Cluster> Client<C> {
         rows.into_iter().map(read).collect()
     }
 
-    pub(crate) fn namespace(&self) -> Option<AccountId> {
+    /// The [namespace](Tenant::namespace) of its names, if it is a tenant's.
+    pub fn namespace(&self) -> Option<AccountId> {
         self.cluster.tenant().map(Tenant::namespace)
     }
 

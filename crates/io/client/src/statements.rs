@@ -8,6 +8,7 @@ use tally_ledger::{
 };
 use tally_types::{DataRequest, Key, Position, Response, Timestamp, Version, When};
 
+pub(crate) use self::details::transfer_of;
 use self::period::Period;
 use crate::{Client, Cluster, dates::dated_versions, moments::Moment};
 

@@ -14,7 +14,7 @@
 mod authority;
 mod credentials;
 mod identity;
-mod pem;
+pub mod pem;
 mod renewal;
 mod role;
 mod token;

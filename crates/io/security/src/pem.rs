@@ -8,8 +8,8 @@ use std::{fs, path::Path};
 use anyhow::{Context, ensure};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 
-/// Reads a file, and [tidies](tidy) it.
-pub(crate) fn read(path: &Path) -> anyhow::Result<String> {
+/// Reads a file, and tidies it.
+pub fn read(path: &Path) -> anyhow::Result<String> {
     let text = fs::read_to_string(path);
     Ok(tidy(&text.with_context(|| format!("cannot read {}", path.display()))?))
 }
@@ -22,7 +22,7 @@ pub(crate) fn tidy(text: &str) -> String {
 }
 
 /// All the certificates in a tidy text. It fails unless there is one, and each can be read.
-pub(crate) fn certificates(text: &str) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+pub fn certificates(text: &str) -> anyhow::Result<Vec<CertificateDer<'static>>> {
     let all = CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<_>, _>>()?;
     let lines = text.lines().filter(|line| line.contains("CERTIFICATE--")).count();
     let are_sound = all.iter().all(|der| x509_parser::parse_x509_certificate(der).is_ok());

@@ -21,6 +21,7 @@ pub mod layers;
 pub mod origins;
 mod rights;
 pub mod rules;
+mod save_limit;
 pub mod token_orders;
 mod token_table;
 
@@ -44,6 +45,7 @@ pub use self::{
     caller::{Caller, OnBehalf},
     late_entries::{LateEntries, LateEntry},
     rights::{Rights, confining},
+    save_limit::SaveLimit,
     token_table::{Holder, Life, Rotation, Stored, TokenTable, read_row},
 };
 use crate::{Config, proto::Problem, slots::Owner};

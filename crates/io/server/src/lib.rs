@@ -102,7 +102,7 @@ mod transit;
 mod unsent;
 mod upgrade;
 
-pub use api::cursors::refusal_of_after;
+pub use api::{cursors::refusal_of_after, digest::write_json_line};
 pub use cluster_args::{ClusterArgs, ClusterDescription};
 pub use config::{Config, ConfigArgs, RegionsSetting, Seed, release};
 pub use data_dir::readdress;

@@ -196,6 +196,7 @@ impl Server {
             threads: session_threads,
             validator: grpc::WriteValidator::new(gateway.clone()),
             upgrade: upgrade.clone(),
+            saves: Arc::default(),
             stop: stop.clone(),
         };
         let (for_tasks, newest) =

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tally_client::{
     Account, Change, Client, Cluster, Error, HoldEnding, Timestamp, Transfer, Via, When,
     feed::{Event, Kind},
+    until_answered,
 };
 use tally_ledger::{
     imported::{self, Decline},
@@ -16,7 +17,7 @@ use tally_server::proto;
 use tally_types::{Key, Record, Response, Scan, ScanKind, Scanned, Standing, wire};
 
 use super::{old_pointers::OldPointers, seal::SealedOutput};
-use crate::{import::metadata::as_sent, remote::until_answered};
+use crate::import::metadata::as_sent;
 
 /// How many captures are looked up at once.
 pub(super) const PARALLEL_LOOKUPS: usize = 256;

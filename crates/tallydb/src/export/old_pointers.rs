@@ -5,13 +5,11 @@
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tally_client::{AccountId, Client, Cluster, Error, Via, When};
+use tally_client::{AccountId, Client, Cluster, Error, Via, When, until_answered};
 use tally_ledger::{backfill::Progress, pointer::Pointer};
 use tally_types::{Key, Record, Response};
 
 use super::lines::PARALLEL_LOOKUPS;
-use crate::remote::until_answered;
-
 const POLL: Duration = Duration::from_millis(100);
 /// A wait is mentioned after this many polls.
 const QUIET_POLLS: u64 = 50;

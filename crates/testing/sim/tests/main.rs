@@ -15,6 +15,7 @@ mod copies;
 mod crowds;
 mod damage;
 mod declines;
+mod events;
 mod failover;
 mod floods;
 mod founding;

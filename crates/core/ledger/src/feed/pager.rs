@@ -22,11 +22,38 @@ const PLANNED_FILL: f64 = 0.8;
 
 /// All the changes above one timestamp, and up to another.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Page {
+pub struct Page<T = Event> {
     /// Oldest first.
-    pub events: Vec<Event>,
+    pub events: Vec<T>,
     /// Nothing at or below this is still to come. The next page begins above it.
     pub through: Timestamp,
+}
+
+/// What a page lists.
+pub trait Item: Sized {
+    /// Reads what a window has kept of it.
+    fn decode(committed: &Committed) -> Result<Self, Error>;
+
+    /// How much room it takes on a page.
+    fn bytes(&self) -> usize;
+
+    /// Its timestamp, and what orders it among the items that share that.
+    fn place(&self) -> (Timestamp, impl Ord + use<Self>);
+}
+
+impl Item for Event {
+    fn decode(committed: &Committed) -> Result<Self, Error> {
+        Self::decode(committed)
+    }
+
+    fn bytes(&self) -> usize {
+        self.bytes()
+    }
+
+    /// The transfers of an atomic batch share a timestamp, and go in the batch's order.
+    fn place(&self) -> (Timestamp, impl Ord + use<>) {
+        (self.timestamp, self.place_in_batch())
+    }
 }
 
 /// Takes complete [`Window`]s, and gives out [`Page`]s.
@@ -156,6 +183,11 @@ impl Pager {
     /// Gives out up to `limit` changes, or more if that keeps those with one timestamp together,
     /// since `through` cannot point between them.
     pub fn page(&mut self, limit: u32) -> Result<Page, Error> {
+        self.page_of(limit)
+    }
+
+    /// The same, for any kind of item.
+    pub fn page_of<T: Item>(&mut self, limit: u32) -> Result<Page<T>, Error> {
         let limit = limit as usize;
         let mut events = Vec::with_capacity(self.ahead.len().min(limit));
         let (mut last, mut bytes) = (self.after, 0);
@@ -168,15 +200,14 @@ impl Pager {
             }
             let Some(commit) = self.pop() else { break self.resolved };
             // Start afresh, so that asking again cannot pass over what was taken for this page.
-            let event = Event::decode(&commit).inspect_err(|_| *self = Self::new(self.after))?;
+            let event = T::decode(&commit).inspect_err(|_| *self = Self::new(self.after))?;
             (last, bytes) = (commit.timestamp, bytes + event.bytes());
             events.push(event);
         };
         if self.ahead.is_empty() {
             self.ahead = BinaryHeap::new();
         }
-        // The transfers of an atomic batch share a timestamp, and go in the batch's order.
-        events.sort_by_key(|event| (event.timestamp, event.place_in_batch()));
+        events.sort_by_key(T::place);
         self.after = through;
         Ok(Page { events, through })
     }

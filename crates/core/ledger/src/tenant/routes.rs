@@ -29,6 +29,7 @@ impl Tenant {
             keys::NAME_PREFIX
             | keys::REFERENCE_PREFIX
             | keys::TAG_PREFIX
+            | keys::CURSOR_PREFIX
             | user_keys::keys::RECORD_PREFIX => Span::of_prefix(prefix),
             COLLECTED_PREFIX => {
                 let all = Span::of_prefix(prefix);

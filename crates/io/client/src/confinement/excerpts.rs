@@ -100,8 +100,7 @@ impl<C: Cluster> Agent<'_, C> {
         let Response::Followed(mut push) = self.cluster.call(request, self.via).await? else {
             return Err(Failure::Unavailable);
         };
-        push.unscanned.append(&mut push.complete);
-        push.commits.clear();
+        push.leave_unscanned();
         Ok(Response::Followed(push))
     }
 

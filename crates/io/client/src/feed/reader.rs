@@ -18,7 +18,7 @@ use futures::{
 };
 use tally_ledger::{
     Error,
-    feed::{CatchUp, Page, Pager, Streams, Ticket},
+    feed::{AccountEntry, CatchUp, Item, Page, Pager, Streams, Ticket},
 };
 use tally_types::{
     DataRequest, Failure, Follow, Request, Response, ScanKind, Scanned, Span, Timestamp,
@@ -30,6 +30,14 @@ use crate::{Client, Via, scan_limit::ScanLimit};
 
 /// About the most that one scan returns.
 const SCAN_BYTES: usize = 1 << 20;
+
+/// What a reader looks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Scope {
+    Changes,
+    /// No push has these. A push then only says how far the ranges can be scanned.
+    Entries,
+}
 
 /// A scan that is under way, or whose answer has not been taken.
 struct Scan<Call> {
@@ -57,6 +65,7 @@ struct Sent {
 pub(super) struct Reader<C: Detach> {
     pub pager: Pager,
     span: Span,
+    scope: Scope,
     /// The moment that the consumer named. It may be in the future, until the pager has passed it.
     named: Option<Timestamp>,
     streams: Streams,
@@ -74,11 +83,12 @@ impl<C: Detach> fmt::Debug for Reader<C> {
 }
 
 impl<C: Detach> Reader<C> {
-    pub fn new(span: Span, after: Timestamp, named: Option<Timestamp>) -> Self {
+    pub fn new(span: Span, scope: Scope, after: Timestamp, named: Option<Timestamp>) -> Self {
         Self {
             pager: Pager::new(after),
             streams: Streams::new(span.clone(), after),
             span,
+            scope,
             named,
             calls: FuturesUnordered::new(),
             scans: Vec::new(),
@@ -103,10 +113,12 @@ impl<C: Detach> Reader<C> {
         }
     }
 
-    pub fn page(&mut self, limit: u32) -> Result<Page, Error> {
-        let page = self.pager.page(limit);
+    pub fn page<T: Item>(&mut self, limit: u32) -> Result<Page<T>, Error> {
+        let page = self.pager.page_of(limit);
         // A pager that fails forgets what was read ahead.
-        page.inspect_err(|_| *self = Self::new(self.span.clone(), self.pager.after(), self.named))
+        page.inspect_err(|_| {
+            *self = Self::new(self.span.clone(), self.scope, self.pager.after(), self.named)
+        })
     }
 
     /// Whether the pager passes `is_done`, and is beyond any moment that may be in the future.
@@ -176,7 +188,8 @@ impl<C: Detach> Reader<C> {
     fn send_calls(&mut self, Resources { client, budget, .. }: &Resources<C>) {
         for (ticket, follow) in self.streams.calls(&mut self.pager, budget.bytes) {
             let sent = Sent { ticket, after: follow.after, read: self.reads };
-            let follow = Follow { is_salvage: client.is_salvaging, ..follow };
+            let max_bytes = if self.scope == Scope::Entries { 0 } else { follow.max_bytes };
+            let follow = Follow { is_salvage: client.is_salvaging, max_bytes, ..follow };
             let call = client.cluster.begin(Request::Follow(follow.into()), Via::RouteWithRetries);
             self.calls.push(join(ready(sent), call));
         }
@@ -185,7 +198,11 @@ impl<C: Detach> Reader<C> {
     /// Returns false if there is nothing to scan.
     fn begin_scan(&mut self, client: &Client<C>, one_of: usize) -> bool {
         let Some(catch_up) = self.streams.next_scan() else { return false };
-        self.scans.push(Scan { call: Box::pin(begin(client, &catch_up)), catch_up, one_of });
+        self.scans.push(Scan {
+            call: Box::pin(begin(client, &catch_up, self.scope)),
+            catch_up,
+            one_of,
+        });
         true
     }
 
@@ -198,7 +215,10 @@ impl<C: Detach> Reader<C> {
 
     fn take_push(&mut self, sent: &Sent, result: Result<Response, Failure>) -> Result<(), Error> {
         let error = match result {
-            Ok(Response::Followed(push)) => {
+            Ok(Response::Followed(mut push)) => {
+                if self.scope == Scope::Entries {
+                    push.leave_unscanned();
+                }
                 self.streams.pushed(&sent.ticket, sent.after, *push);
                 return Ok(());
             }
@@ -234,18 +254,24 @@ impl<C: Detach> Reader<C> {
             self.streams.repeat(scan);
             return Ok(());
         }
-        match result.map_err(|error| self.blame(error, scan.through))? {
-            Response::Scanned { result: Scanned::Commits(commits), next }
-                if next.as_ref().is_none_or(|it| **it > scan.span.start) =>
-            {
-                self.streams.scanned(scan, commits, next.map(|next| *next));
-            }
-            Response::Scanned { result: Scanned::Periods(ends), .. } => {
+        let response = result.map_err(|error| self.blame(error, scan.through))?;
+        let Response::Scanned { result, next } = response else {
+            return Err(Error::Unintelligible);
+        };
+        let commits = match result {
+            Scanned::Periods(ends) => {
                 self.streams.end_window_by(*ends.first().ok_or(Error::Unintelligible)?);
                 self.streams.repeat(scan);
+                return Ok(());
             }
+            _ if next.as_ref().is_some_and(|it| **it <= scan.span.start) => {
+                return Err(Error::Unintelligible);
+            }
+            Scanned::Commits(commits) => commits,
+            Scanned::Versions(versions) => AccountEntry::pack(versions)?,
             _ => return Err(Error::Unintelligible),
-        }
+        };
+        self.streams.scanned(scan, commits, next.map(|next| *next));
         Ok(())
     }
 
@@ -259,9 +285,12 @@ async fn permit(shared: Option<&Semaphore>) -> Option<SemaphorePermit<'_>> {
     shared?.acquire().await.ok()
 }
 
-fn begin<C: Detach>(client: &Client<C>, scan: &CatchUp) -> C::Call {
-    let (span, kind) = (scan.span.clone().into(), ScanKind::Commits(scan.after));
-    let scan = DataRequest::Scan { span, at: scan.through, kind };
+fn begin<C: Detach>(client: &Client<C>, scan: &CatchUp, scope: Scope) -> C::Call {
+    let kind = match scope {
+        Scope::Changes => ScanKind::Commits(scan.after),
+        Scope::Entries => ScanKind::Versions(scan.after),
+    };
+    let scan = DataRequest::Scan { span: scan.span.clone().into(), at: scan.through, kind };
     let request = if client.is_salvaging { Request::Salvage(scan.into()) } else { scan.into() };
     client.cluster.begin(request, Via::RouteWithRetries)
 }

@@ -53,7 +53,7 @@ impl<C: Cluster> Client<C> {
     }
 }
 
-async fn transfer_of<C: Cluster>(
+pub(crate) async fn transfer_of<C: Cluster>(
     client: &Client<C>,
     entry: &Entry,
 ) -> Result<Option<Transfer>, Error> {

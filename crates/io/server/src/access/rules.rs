@@ -6,6 +6,7 @@
 use std::sync::LazyLock;
 
 use axum::http::Method;
+use tally_ledger::named_cursor::{self, CursorName};
 use tally_security::Permission::{self, *};
 use tally_types::{DataRequest, DirectoryRequest, RangeRequest, Request, ScanKind, Set, Span};
 
@@ -169,6 +170,9 @@ pub fn of_request(request: &Request) -> Permission {
                     tally_ledger::Calendar::adopted_by(op).is_some_and(|it| it.is_default());
                 if is_utc { Write } else { Administer }
             }
+            DataRequest::Write(op) if CursorName::removed_by(op).is_some() => Administer,
+            // Whoever may read the feed may keep a place in it.
+            DataRequest::Write(op) if named_cursor::is_key(&op.key) => Read,
             DataRequest::Commit(_) | DataRequest::Write(_) => Write,
             // `status` shows how far the migration has got.
             DataRequest::Read { key, .. } if *key == tally_ledger::keys::backfill() => Observe,
@@ -181,6 +185,13 @@ pub fn of_request(request: &Request) -> Permission {
                 if Span::of_schemas().contains(&span.start) { Audit } else { Administer }
             }
             DataRequest::Scan { kind: ScanKind::Commits(_), .. } => Read,
+            // The feed of entries. The changes imply all of it.
+            DataRequest::Scan { span, kind: ScanKind::Versions(_), .. }
+                if tally_ledger::keys::span().within(span).as_ref() == Some(span) =>
+            {
+                Read
+            }
+            DataRequest::Scan { span, kind, .. } if named_cursor::is_listing(span, *kind) => Read,
             // Users' keys are an application's own data, and it may page through them.
             DataRequest::Scan { span, .. } if is_among_users(span) => Read,
             DataRequest::Scan { span, kind: ScanKind::Rows(_), .. } if is_among_names(span) => Read,

@@ -334,20 +334,7 @@ impl From<client::Statement> for Statement {
                 .map_or(size_of_val(all_legs), |it| it.detail_bytes() - it.metadata().len());
             let has_room = !is_repeat || bytes <= MAX_REPEATED_METADATA_BYTES;
             let has_legs = !is_repeat || leg_bytes <= MAX_REPEATED_LEG_BYTES;
-            Entry {
-                payer: entry.payer.0,
-                id: entry.id.to_string(),
-                amount: entry.amount,
-                balance: entry.balance,
-                timestamp: entry.timestamp.0,
-                metadata: transfer.filter(|_| has_room).and_then(|it| metadata(it.metadata())),
-                reference: transfer.and_then(|it| Some(it.reference()?.to_string())),
-                effective_at: transfer.and_then(|it| Some(it.effective_at()?.0)),
-                legs: if has_legs { legs(all_legs) } else { Vec::new() },
-                reverses: transfer.and_then(|it| Some(it.reverses()?.into())),
-                hold: transfer.and_then(|it| Some(it.hold()?.to_string())),
-                tags: transfer.filter(|_| has_legs).map(tags).unwrap_or_default(),
-            }
+            Entry::of(entry, has_room, has_legs)
         });
         Self {
             entries: entries.collect(),
@@ -357,6 +344,27 @@ impl From<client::Statement> for Statement {
             opening: page.opening,
             closing: page.closing,
             currency: page.currency.to_string(),
+        }
+    }
+}
+
+impl Entry {
+    /// With the details that `entry` has. It may leave out the metadata, and the legs and tags.
+    pub fn of(entry: &client::Entry, has_metadata: bool, has_lists: bool) -> Self {
+        let transfer = entry.transfer.as_deref();
+        Self {
+            payer: entry.payer.0,
+            id: entry.id.to_string(),
+            amount: entry.amount,
+            balance: entry.balance,
+            timestamp: entry.timestamp.0,
+            metadata: transfer.filter(|_| has_metadata).and_then(|it| metadata(it.metadata())),
+            reference: transfer.and_then(|it| Some(it.reference()?.to_string())),
+            effective_at: transfer.and_then(|it| Some(it.effective_at()?.0)),
+            legs: entry.legs.as_deref().filter(|_| has_lists).map(legs).unwrap_or_default(),
+            reverses: transfer.and_then(|it| Some(it.reverses()?.into())),
+            hold: transfer.and_then(|it| Some(it.hold()?.to_string())),
+            tags: transfer.filter(|_| has_lists).map(tags).unwrap_or_default(),
         }
     }
 }

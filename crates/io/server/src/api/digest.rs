@@ -16,12 +16,17 @@ impl Change {
     ///
     /// Auditors keep digests for years, so the line of a stored change must never change.
     pub fn write_line(&self, text: &mut Vec<u8>) {
-        let start = text.len();
-        serde_json::to_writer(&mut *text, self).expect("a change is always JSON");
-        // Metadata is kept as it was sent, which may be with line breaks between its values.
-        let breaks = text[start..].iter_mut().filter(|byte| matches!(byte, b'\n' | b'\r'));
-        breaks.for_each(|byte| *byte = b' ');
+        write_json_line(self, text);
     }
+}
+
+/// Appends a message's JSON, with no line break in it or after it.
+pub fn write_json_line(message: &impl serde::Serialize, text: &mut Vec<u8>) {
+    let start = text.len();
+    serde_json::to_writer(&mut *text, message).expect("a message is always JSON");
+    // Metadata is kept as it was sent, which may be with line breaks between its values.
+    let breaks = text[start..].iter_mut().filter(|byte| matches!(byte, b'\n' | b'\r'));
+    breaks.for_each(|byte| *byte = b' ');
 }
 
 /// The engine knows no schema, so it answers a scan for a digest with the commits. This hashes them.

@@ -1,6 +1,6 @@
 //! The service for clients that route for themselves. Their calls go straight to the node.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{net::SocketAddr, sync::Arc, time::Instant};
 
 use axum::extract::ConnectInfo;
 use futures::{StreamExt, stream, stream::BoxStream};
@@ -8,10 +8,10 @@ use tally_client::grpc::proto::{
     Batch, MemberAddress, MembersRequest, MembersResponse, routing_server,
 };
 use tally_client::grpc::{state_format, state_node, states_import};
-use tally_ledger::Access;
+use tally_ledger::{Access, named_cursor};
 use tally_security::Permission;
 use tally_types::{
-    Call, CallId, Contents, DataRequest, Denial, NodeId, RangeRequest, Rejection, Reply,
+    Call, CallId, Contents, DataRequest, Denial, NodeId, Overload, RangeRequest, Rejection, Reply,
     Request::Directory, Restore, ScanKind, wire,
 };
 use tokio_util::sync::CancellationToken;
@@ -24,7 +24,7 @@ use super::{
     session_body::{SessionBody, set_replies_aside},
 };
 use crate::{
-    access::{Caller, Grant, explain, layers::may_log_refusal, rules},
+    access::{Caller, Grant, SaveLimit, explain, layers::may_log_refusal, rules},
     connections::Connection,
     peer::Peers,
     session_threads::SessionThreads,
@@ -46,6 +46,7 @@ pub struct Routing {
     pub threads: Arc<SessionThreads>,
     pub validator: WriteValidator,
     pub upgrade: Arc<Upgrade>,
+    pub saves: Arc<SaveLimit>,
     /// Ends every session.
     pub stop: CancellationToken,
 }
@@ -78,7 +79,7 @@ impl routing_server::Routing for Routing {
         let span =
             grant.as_ref().zip(from).map_or_else(Span::none, |(grant, from)| grant.span(from.0));
         let tenant = caller.tenant;
-        let guard = SessionGuard { caller, span, connection };
+        let guard = SessionGuard { caller, span, connection, saves: self.saves.clone() };
         let receiver = runtime.spawn(async move {
             let session = async {
                 tokio::select! {
@@ -136,6 +137,7 @@ struct SessionGuard {
     span: Span,
     /// An operator's task takes many calls, so a connection logs only the first call of each task.
     connection: Arc<Connection>,
+    saves: Arc<SaveLimit>,
 }
 
 impl SessionGuard {
@@ -149,6 +151,12 @@ impl SessionGuard {
         }
         tally_ledger::user_keys::admit(request)
             .map_err(|invalid| Rejection::Invalid(invalid.to_string()))?;
+        if !self.caller.role.may(Permission::Write)
+            && named_cursor::is_write(request)
+            && self.caller.name.as_ref().is_some_and(|it| !self.saves.allows(it, Instant::now()))
+        {
+            return Err(Rejection::Overloaded(Overload::WriteRate));
+        }
         if matches!(need, Permission::Audit | Permission::Administer) {
             self.log(request);
         }

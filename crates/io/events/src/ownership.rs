@@ -1,0 +1,136 @@
+//! Takes a name, decides where its delivery goes on, and keeps its cursor saved.
+
+use std::{
+    cell::Cell,
+    convert::Infallible,
+    time::{Duration, Instant},
+};
+
+use tally_client::{
+    Client, Cursor, Invalid, Listing, Lost, NamedCursor, Start, Timestamp, until_answered,
+};
+use tally_ledger::named_cursor::{CursorName, SavedCursor, Subscription};
+
+use crate::{Error, Selection, Source, metrics::Metrics};
+
+/// A successor repeats about this much.
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// Each save is kept for good, so one that covers no event is made only this often.
+const IDLE_SAVE_INTERVAL: Duration = Duration::from_secs(60);
+
+/// How far the sink has got.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Progress {
+    /// It has acknowledged everything up to here.
+    pub cursor: Cursor,
+    /// The timestamp of the last event among that, or zero.
+    pub last_event: Timestamp,
+}
+
+/// Takes `name` from whichever process has it, or creates it. Returns `None` if the books are blank, and stay so until the
+/// selection's end.
+pub(crate) async fn take(
+    client: &Client,
+    (name, subscription): (&CursorName, Subscription),
+    selection: &Selection,
+    metrics: &Metrics,
+) -> Result<Option<NamedCursor>, Error> {
+    let owner = rand::random();
+    loop {
+        let old = until_answered(async || client.named_cursor(name).await).await?;
+        let old = old.map(|old| old.saved);
+        let cursor = match &old {
+            Some(old) if old.subscription != subscription => return Err(misuse(old).into()),
+            Some(old) => resumption(client, old.cursor, selection.start).await?,
+            None if wait_for_books(client, selection, metrics).await? => {
+                Source::new(client, selection)?.cursor().await?
+            }
+            None => return Ok(None),
+        };
+        let new = SavedCursor { subscription: subscription.clone(), owner, cursor };
+        let taking = async || client.take_cursor(name, old.as_ref(), &new).await;
+        if let Some(own) = until_answered(taking).await? {
+            let origin = if old.is_some() { "goes on from its saved cursor" } else { "is new" };
+            tracing::info!("{name} {origin}, with {subscription} after {}", cursor.moment());
+            return Ok(Some(own));
+        }
+    }
+}
+
+fn misuse(old: &SavedCursor) -> Invalid {
+    let problem = format!(
+        "is in use for {}, and its cursor says nothing of another address, span or kind of event. \
+         Choose a new name. To begin where this one is, add --cursor {}",
+        old.subscription, old.cursor,
+    );
+    Invalid::new("--name", problem)
+}
+
+/// Where a name goes on. The cluster that this one comes from may have delivered more than was `saved`, and more than
+/// these books have. The operator shows that this has been seen to by starting from the cursor that the error offers.
+async fn resumption(client: &Client, saved: Cursor, start: Option<Start>) -> Result<Cursor, Error> {
+    let history = until_answered(async || client.history().await).await?;
+    if saved.is_of(&history) {
+        return Ok(saved);
+    }
+    let parting = saved.parting_from(&history);
+    let resumption = Cursor::new(Listing::Changes, &history, saved.moment().min(parting));
+    match start {
+        Some(Start::Cursor(it)) if it.is_of(&history) && it.moment() == resumption.moment() => {
+            Ok(resumption)
+        }
+        _ => Err(Error::OtherHistory { parting, resumption }),
+    }
+}
+
+/// A saved name would keep a blank cluster from being restored into, so a new one waits until the books have something.
+/// Returns false if the selection ends first. Reading also checks the start, before the name is bound to it.
+async fn wait_for_books(
+    client: &Client,
+    selection: &Selection,
+    metrics: &Metrics,
+) -> Result<bool, Error> {
+    let mut source = Source::new(client, selection)?;
+    while let Some(page) = source.next().await? {
+        if !page.is_empty() || !until_answered(async || client.history().await).await?.is_blank {
+            return Ok(true);
+        }
+        metrics.lag.set(page.cursor().moment());
+        metrics.saved_lag.set(page.cursor().moment());
+    }
+    Ok(false)
+}
+
+/// Saves the progress now and then, until the name is lost. The delivery does not wait for that.
+pub(crate) async fn keep_saved(
+    client: &Client,
+    own: &mut NamedCursor,
+    progress: &Cell<Progress>,
+    metrics: &Metrics,
+) -> Result<Infallible, Error> {
+    let mut saved_at = Instant::now();
+    loop {
+        metrics.saved_lag.set(own.saved.cursor.moment());
+        tokio::time::sleep(SAVE_INTERVAL).await;
+        let Progress { cursor, last_event } = progress.get();
+        let saved = own.saved.cursor.moment();
+        let is_due = last_event > saved || saved_at.elapsed() >= IDLE_SAVE_INTERVAL;
+        let outcome = match is_due && cursor.moment() > saved {
+            true => client.save_cursor(own, cursor).await.inspect(|_| saved_at = Instant::now()),
+            false => client.check_cursor(own).await,
+        };
+        match outcome {
+            Err(error) if error.is_passing() => tracing::warn!("the cursor is not saved: {error}"),
+            outcome => outcome??,
+        }
+    }
+}
+
+impl From<Lost> for Error {
+    fn from(lost: Lost) -> Self {
+        match lost {
+            Lost::TakenOver => Self::TakenOver,
+            Lost::Removed => Self::Removed,
+        }
+    }
+}
