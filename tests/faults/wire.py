@@ -43,7 +43,7 @@ def find(key): return b"\x00\x01" + blob(key)
 def read(key, at=None): return b"\x00\x03" + blob(key) + (b"\x00" if at is None else b"\x01" + var(at))
 def history(key, limit): return b"\x00\x04" + blob(key) + b"\x00" + var(limit)
 def backup(key=b"\x01"): return b"\x01\x04" + position(key)
-def call(id, request, forward=b"\x00"): return var(id) + request + forward + var(0)
+def call(id, request, forward=b"\x00"): return var(id) + request + forward + (var(0) if int(FORMAT) >= 13 else b"")  # Its time of waiting
 def batch(calls): return field(1, var(len(calls)) + b"".join(calls))
 
 
