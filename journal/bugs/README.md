@@ -517,3 +517,4 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [455](bug-455-cancelled-calls.md): a burst of time-outs closes a gRPC connection
 - [456](bug-456-small-messages.md): a slow reader of a stream lost its connection
 - [461](bug-461-addresses-with-spaces.md): spaces in a list of addresses turn failover off
+- [641](bug-641-seeds-without-money.md): over a third of the simulator's seeds moved no money

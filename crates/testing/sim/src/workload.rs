@@ -86,9 +86,9 @@ impl Workload {
             lent,
         };
         let generator = Rc::new(RefCell::new(generator));
-        let openings = generator.borrow_mut().openings();
-        for action in openings {
-            runtime.detach(perform(generator.clone(), action));
+        let last = generator.borrow().shape.accounts;
+        for id in (1..last).flat_map(|id| [AccountId(id); 2]) {
+            runtime.detach(keep_opening(generator.clone(), id, end));
         }
         while runtime.time() < end {
             let (burst, pause) = {
@@ -118,6 +118,17 @@ enum Action {
     Period(AccountId, Timestamp, bool),
     Audit(Option<Timestamp>),
     AccountOp(AccountOp),
+}
+
+/// A new cluster serves only after most clients' timeouts, and a run whose bank stays unopened moves no money.
+async fn keep_opening(generator: Rc<RefCell<Generator>>, id: AccountId, end: Timestamp) {
+    loop {
+        let client = generator.borrow_mut().client();
+        if client.open(opening(id)).await.is_ok() || client.runtime().time() >= end {
+            return;
+        }
+        client.runtime().sleep(Duration::from_millis(100)).await;
+    }
 }
 
 /// Does an action, and often another straight after it, which is what tests real-time order.
@@ -200,11 +211,6 @@ impl Generator {
         // All but the first few are seldom used, so their routes go stale.
         let among = if self.rng.chance(0.8) { 3 } else { self.clients.len() };
         self.rng.pick(&self.clients[..among]).with_timeout(Duration::from_millis(timeout))
-    }
-
-    fn openings(&mut self) -> Vec<Action> {
-        let twice = (1..self.shape.accounts).flat_map(|id| [AccountId(id); 2]);
-        twice.map(|id| Action::Open(opening(id))).collect()
     }
 
     fn action(&mut self, time: Timestamp) -> Action {
