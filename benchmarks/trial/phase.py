@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Takes one host through one phase of a trial. Every host runs the same command at once, with its own index.
 
-  found       Starts the time servers, the nodes and the samples. Ends once the host's nodes are ready, or on a load host all.
+  found       Starts the time servers, the nodes and the samples. Ends once the host's nodes are ready.
+              A load host waits for all nodes.
   start RUN   Starts a run of the plan in the background, with its faults. `fill` opens the accounts, and comes first.
   wait RUN    Waits for the run to end, and fails if the host's part did.
   stop        Ends all that the phases have started. The data and the logs stay.
@@ -24,6 +25,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import partial
+from itertools import product
 from pathlib import Path
 
 import samples
@@ -185,7 +187,7 @@ class Host:
             output = self.logs / f"{run}.run.json" if self.index == 0 else None
             bench = self.bench.start([TALLYDB, "bench", *self.plan.bench_flags(run, self.index)], output)
             require(bench.wait() == 0, "the benchmark failed")
-        elif faults := [(it, node) for it in self.plan.run(run).faults for node in self.nodes if self.may_hit(it, node)]:
+        elif faults := [hit for hit in product(self.plan.run(run).faults, self.nodes) if self.may_hit(*hit)]:
             began = self.await_load()
             with ThreadPoolExecutor(len(faults)) as pool:
                 list(pool.map(lambda hit: self.inflict(run, began, *hit), faults))

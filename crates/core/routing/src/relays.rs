@@ -7,10 +7,10 @@ use tally_types::{NodeId, Overload, Rejection, Route, Uptime};
 use crate::peers::Peers;
 
 /// Calls are relayed in clusters of more nodes than this, unless a setting says otherwise.
-// Relays gain fewer packets: on 80 nodes at 480,000 transfers a second, 10,567 a second from a node
-// and not 16,319, and a p99 of 69 ms and not 721. Off in smaller clusters because they added about
+// Relays gain fewer packets: on 40 nodes at 600,000 transfers a second, under two fifths of those of direct
+// sending, and a median commit of 40 ms and not 59. Off in smaller clusters because they added about
 // 8 ms to a commit. They turn on by themselves; lower this only where packets are dear, since it is
-// just a size between the two that were measured, 20 and 80. See journal/packets.md.
+// just a size between the two that were measured, 20 and 40. See journal/forty-again.md.
 pub const RELAY_ABOVE: usize = 25;
 /// A zone is passed over once this many of its nodes have been found unfit.
 const TRIES: u64 = 3;
