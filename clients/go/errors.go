@@ -29,6 +29,7 @@ var (
 	ErrNotFound        = &Error{Code: "not_found"}
 	ErrIDConflict      = &Error{Code: "id_conflict"}
 	ErrHistoryChanged  = &Error{Code: "history_changed"}
+	ErrFenced          = &Error{Code: "fenced"}
 	ErrUnauthenticated = &Error{Code: "unauthenticated"}
 	ErrForbidden       = &Error{Code: "forbidden"}
 	ErrOverloaded      = &Error{Code: "overloaded"}

@@ -9,6 +9,7 @@ export type ErrorCode =
   | "not_found"
   | "id_conflict"
   | "history_changed"
+  | "fenced"
   | "unauthenticated"
   | "forbidden"
   | "closed";

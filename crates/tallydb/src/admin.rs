@@ -473,7 +473,7 @@ fn summarise(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Summary {
     let json = json!({
         "well": well, "nodes": nodes, "ranges": counts, "free_timestamp_lanes": free_lanes,
         "broken_links": assessment.broken_links, "hazards": assessment.hazards, "advice": assessment.advice,
-        "notes": assessment.notes,
+        "notes": assessment.notes, "sealed_at": assessment.sealed_at.map(|at| at.to_string()),
     });
     Summary { well, text: lines.join("\n"), json }
 }
@@ -570,6 +570,7 @@ mod tests {
             size: None,
             load: None,
             is_shut: false,
+            fence: None,
         };
         (Vec::from_iter((1..).zip(zones).map(node)), RangeInfo::new(status, true))
     }

@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use crate::{
-    exit::{No, Unfinished},
+    exit::{No, PartlyDone, Unfinished},
     output::{self, Output},
     remote::{Verb, parse_time},
 };
@@ -29,7 +29,8 @@ const MAX_SILENCE: Duration = Duration::from_secs(30);
 pub struct Backup {
     /// A directory, or s3://BUCKET/PREFIX with the usual AWS_ variables. It can hold many backups
     #[arg(long, value_name = "URL", value_parser = place::url)]
-    to: String,
+    #[arg(required_unless_present = "call_off")]
+    to: Option<String>,
     /// Copy only the history since the newest backup there
     // Gains space and time: a layer costs only what has changed. Off because such a layer is
     // worthless without those below it. Turn it on for frequent backups between full ones. See
@@ -41,6 +42,15 @@ pub struct Backup {
     // Turn it on under a supervisor, beside regular full backups. See journal/backup-by-nodes.md.
     #[arg(long)]
     follow: bool,
+    /// Fence the cluster for good, and save all that it has ever committed, so that another can take over
+    ///
+    /// The cluster then takes no writes, and answers no reads of the present. It needs an admin. If it is
+    /// cut short, run it again.
+    #[arg(long = "final", conflicts_with = "follow")]
+    is_final: bool,
+    /// Have the cluster take writes again, after a --final that was cut short before it sealed the fence
+    #[arg(long, conflicts_with_all = ["to", "incremental", "follow", "is_final", "self_contained"])]
+    call_off: bool,
     /// How often to take one
     #[arg(long, requires = "follow", default_value = "5s")]
     #[arg(value_parser = humantime::parse_duration)]
@@ -93,13 +103,17 @@ impl Verb for Backup {
     }
 
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
-        let repository = open(&self.to, self.archive.filter(|_| !self.self_contained))?;
-        let lines = Lines::new(self.follow);
+        let Some(to) = &self.to else { return call_off(client, output).await };
+        let repository = open(to, self.archive.filter(|_| !self.self_contained))?;
+        let lines = Lines::new(self.follow || self.is_final);
         if self.follow {
             return follow(client, &repository, self.every, &lines, output).await;
         }
-        let backup = tally_backup::backup(client, &repository, self.incremental, &lines);
-        let done = lines.during(backup).await;
+        let done = if self.is_final {
+            lines.during(tally_backup::final_backup(client, &repository, &lines)).await
+        } else {
+            lines.during(tally_backup::backup(client, &repository, self.incremental, &lines)).await
+        };
         report("Saved", done.map_err(classify)?, output)
     }
 }
@@ -116,7 +130,16 @@ impl Verb for Restore {
     }
 }
 
-/// Returns on SIGTERM or SIGINT. A restore passes over the layer that was then under way.
+async fn call_off(client: &Client, output: Output) -> anyhow::Result<()> {
+    let had_fence = tally_backup::call_off(client).await.map_err(classify)?;
+    let text = match had_fence {
+        true => "The fence is called off, and the cluster takes writes.",
+        false => "The cluster has no fence.",
+    };
+    output.print(text, json!({ "called_off": had_fence }))
+}
+
+/// Returns after a final backup, or on SIGTERM or SIGINT. A restore passes over the layer that was then under way.
 async fn follow(
     client: &Client,
     repository: &Repository,
@@ -128,7 +151,7 @@ async fn follow(
     // Backups go on even if nobody reads of them.
     let saved = |summary| drop(report("Saved", summary, output));
     tokio::select! {
-        Err(error) = tally_backup::follow(client, repository, every, lines, saved) => Err(classify(error)),
+        ended = tally_backup::follow(client, repository, every, lines, saved) => ended.map_err(classify),
         _ = terminate.recv() => Ok(()),
         _ = tokio::signal::ctrl_c() => Ok(()),
     }
@@ -139,6 +162,7 @@ fn report(verb: &str, summary: Summary, output: Output) -> anyhow::Result<()> {
         timestamp,
         backup,
         has_keys,
+        is_final,
         base,
         items,
         bytes,
@@ -162,7 +186,11 @@ fn report(verb: &str, summary: Summary, output: Output) -> anyhow::Result<()> {
     if !has_keys {
         text += " So were all of users' own keys.";
     }
+    if is_final {
+        text += " It is final: its cluster is fenced for good, and has committed nothing else.";
+    }
     let json = json!({
+        "final": is_final,
         "timestamp": timestamp.to_string(), "backup": backup.to_string(), "has_keys": has_keys,
         "base": base.map(|base| base.to_string()), "items": items, "bytes": bytes,
         "archived_items": archived_items, "resumed_items": resumed_items,
@@ -176,6 +204,7 @@ fn classify(error: Error) -> anyhow::Error {
     match error {
         Error::Cluster(error) => error.into(),
         Error::CutShort(error) => Unfinished(error).into(),
+        Error::LeftRaised(_) | Error::LeftSealed(_) => PartlyDone(error.to_string()).into(),
         Error::Bucket(BucketError::Url(_)) => Invalid::new("URL", error.to_string()).into(),
         Error::Bucket(_) | Error::Store(_) | Error::Disk(_) | Error::Mismatch => error.into(),
         refusal => No(refusal.to_string()).into(),

@@ -10,7 +10,7 @@ Exit codes:
   0  done
   1  failed, for a reason that is not below
   2  the command or its input is wrong
-  3  the answer is no: declined, not found, unbalanced, unwell, or of another history
+  3  the answer is no: declined, not found, unbalanced, unwell, fenced, or of another history
   4  the cluster could not serve it; nothing changed, so try again
   5  the outcome is unknown, or only part is done; run the same command again, with the same --id
   6  the token is missing, wrong, expired or revoked, or its role does not allow this
@@ -27,6 +27,11 @@ pub struct No(pub String);
 #[derive(Debug, thiserror::Error)]
 #[error("only part is done, so run the same command again: {0}")]
 pub struct Unfinished(pub Error);
+
+/// A command has failed after some of it had taken effect, and this says how to go on.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct PartlyDone(pub String);
 
 /// An order has not reached every node that it must.
 #[derive(Debug, thiserror::Error)]
@@ -95,12 +100,12 @@ pub fn code(error: &anyhow::Error) -> ExitCode {
             | Error::Importing,
         ) => 4,
         Some(Error::OutcomeUnknown | Error::ReasonArchived(_) | Error::Unintelligible) => 5,
-        Some(Error::HistoryChanged(_)) => 3,
+        Some(Error::HistoryChanged(_) | Error::Fenced(_)) => 3,
         Some(Error::Denied(_)) => 6,
         None if error.is::<Invalid>() => 2,
         None if error.is::<No>() => 3,
         None if error.is::<IdInUse>() => IdInUse::EXIT_CODE,
-        None if error.is::<Unfinished>() || error.is::<NotTaken>() => 5,
+        None if error.is::<Unfinished>() || error.is::<PartlyDone>() || error.is::<NotTaken>() => 5,
         None => match error.downcast_ref::<ConnectError>() {
             Some(error) if error.is_tls_mismatch() => 2,
             Some(error) if error.denial().is_some() => 6,

@@ -18,7 +18,7 @@
 //   OUT_OF_RANGE         too_large                       no
 //   NOT_FOUND            not_found                       no
 //   ALREADY_EXISTS       id_conflict                     no
-//   FAILED_PRECONDITION  history_changed                 no
+//   FAILED_PRECONDITION  history_changed, fenced         no
 //   RESOURCE_EXHAUSTED   overloaded                      no
 //   UNAVAILABLE          unavailable, clock_uncertain    no, and it never will
 //   DEADLINE_EXCEEDED    outcome_unknown                 perhaps: send it again unchanged
@@ -58,9 +58,9 @@ type Problem struct {
 	// That status in words.
 	Title string `protobuf:"bytes,2,opt,name=title,proto3" json:"title,omitempty"`
 	// One of `invalid`, `too_large`, `not_found`, `method_not_allowed`, `unauthenticated`,
-	// `forbidden`, `id_conflict`, `conflict`, `history_changed`, `overloaded`, `unavailable`,
-	// `clock_uncertain` and `outcome_unknown`. Only after the last may the request have changed
-	// anything, or do so later: send it again unchanged.
+	// `forbidden`, `id_conflict`, `conflict`, `history_changed`, `fenced`, `overloaded`,
+	// `unavailable`, `clock_uncertain` and `outcome_unknown`. Only after the last may the request have
+	// changed anything, or do so later: send it again unchanged.
 	Code string `protobuf:"bytes,3,opt,name=code,proto3" json:"code,omitempty"`
 	// What happened, for people.
 	Detail string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`

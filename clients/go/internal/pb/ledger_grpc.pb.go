@@ -18,7 +18,7 @@
 //   OUT_OF_RANGE         too_large                       no
 //   NOT_FOUND            not_found                       no
 //   ALREADY_EXISTS       id_conflict                     no
-//   FAILED_PRECONDITION  history_changed                 no
+//   FAILED_PRECONDITION  history_changed, fenced         no
 //   RESOURCE_EXHAUSTED   overloaded                      no
 //   UNAVAILABLE          unavailable, clock_uncertain    no, and it never will
 //   DEADLINE_EXCEEDED    outcome_unknown                 perhaps: send it again unchanged

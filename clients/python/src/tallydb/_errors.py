@@ -64,6 +64,12 @@ class HistoryChanged(Error):
     code = "history_changed"
 
 
+class Fenced(Error):
+    """A final backup has handed the books to another cluster. Send the request there."""
+
+    code = "fenced"
+
+
 class Unauthenticated(Error):
     code = "unauthenticated"
 

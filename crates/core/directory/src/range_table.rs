@@ -319,6 +319,7 @@ impl RangeTable {
             size: None,
             load: None,
             is_shut: false,
+            fence: None,
         };
         RangeEntry {
             status,

@@ -19,8 +19,9 @@
 
 use serde::{Deserialize, Serialize};
 use tally_types::{
-    Action, Contents, DIRECTORY_PREFIX, DataRequest, DirectoryRequest, Duty, Expect, Key, Limits,
-    NodeId, Op, Order, Position, RangeRequest, Request, Span, Timestamp, Value, Version, wire,
+    Action, Contents, DIRECTORY_PREFIX, DataRequest, DirectoryRequest, Duty, Expect, Fence,
+    FenceStage, Key, Limits, NodeId, Op, Order, Position, RangeRequest, Request, Span, Timestamp,
+    Value, Version, wire,
 };
 
 use crate::{
@@ -85,6 +86,8 @@ pub enum Operation {
     PresumeLost(Vec<NodeId>),
     /// Removing a [named cursor](crate::named_cursor).
     RemoveCursor { name: String },
+    /// A step of a final backup's fence.
+    Fence(Fence),
 }
 
 impl Operation {
@@ -168,7 +171,9 @@ impl Operation {
                     Some(Self::Restore(backup))
                 }
                 Contents::Written => Some(Self::CallOffRestore),
+                Contents::Fenced { .. } => None,
             },
+            RangeRequest::Fence(_, next) => next.map(Self::Fence),
             _ => None,
         }
     }
@@ -250,6 +255,11 @@ impl Operation {
             Self::Backup => ("backup", String::new()),
             Self::Restore(backup) => ("restore", format!("backup {backup}")),
             Self::CallOffRestore => ("call_off_restore", String::new()),
+            Self::Fence(fence) => match fence.stage {
+                FenceStage::Raised => ("raise_fence", String::new()),
+                FenceStage::CalledOff => ("call_off_fence", String::new()),
+                FenceStage::Sealed(at) => ("seal_fence", format!("at {at}")),
+            },
         }
     }
 

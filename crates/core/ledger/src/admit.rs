@@ -103,7 +103,10 @@ fn admit_range(request: &RangeRequest) -> Result<(), Invalid> {
         | RangeRequest::Resume(position, _)
         | RangeRequest::Beginning(position) => admit_position(position),
         // Only an admin may send a restore, and only a range that was blank will take one.
-        RangeRequest::Restore(_) | RangeRequest::Backup(_) | RangeRequest::Archived(_) => {
+        RangeRequest::Restore(_)
+        | RangeRequest::Backup(_)
+        | RangeRequest::Archived(_)
+        | RangeRequest::Fence(..) => {
             let inside = Span::of_schemas().contains(request.position());
             require(inside, "position", "is outside the key space")?;
             let RangeRequest::Restore(step) = request else { return Ok(()) };

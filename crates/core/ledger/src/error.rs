@@ -1,6 +1,6 @@
 //! Why an operation has no answer. A decline is an answer, and is not here.
 
-use tally_types::{ArchiveFault, Denial, Failure};
+use tally_types::{ArchiveFault, Denial, Failure, Fenced};
 
 use crate::{AccountId, Invalid};
 
@@ -93,6 +93,9 @@ pub enum Error {
          `tallydb import` has succeeded"
     )]
     Importing,
+    /// A final backup has handed the books to another cluster, or is doing so.
+    #[error(transparent)]
+    Fenced(Fenced),
     /// The operation may have taken effect, or may yet.
     #[error("the outcome is unknown; send the request again unchanged")]
     OutcomeUnknown,
@@ -114,6 +117,7 @@ impl Error {
             Self::Invalid(_) => "invalid",
             Self::IdConflict(_) => "id_conflict",
             Self::HistoryChanged(_) => "history_changed",
+            Self::Fenced(_) => "fenced",
             Self::Denied(Denial::Unauthenticated) => "unauthenticated",
             Self::Denied(Denial::Forbidden) => "forbidden",
             Self::Overloaded | Self::DiskFull => "overloaded",
@@ -202,6 +206,7 @@ impl From<Failure> for Error {
             Failure::Archive(fault) => Self::Archive(fault),
             Failure::DiskFull => Self::DiskFull,
             Failure::Importing => Self::Importing,
+            Failure::Fenced(fenced) => Self::Fenced(fenced),
             Failure::OtherCluster => {
                 let problem = "the cluster was replaced, restored or recovered, and another has its addresses";
                 Self::HistoryChanged(Invalid::new("history", problem))

@@ -43,7 +43,7 @@
 
 use std::ops::RangeInclusive;
 
-use tally_types::{DIRECTORY_PREFIX, Key, Position, Span};
+use tally_types::{DIRECTORY_PREFIX, Key, Position, Span, is_note};
 
 use crate::{AccountId, AccountName, Day, Reference, TransferId};
 
@@ -222,12 +222,18 @@ pub fn old_captures() -> Span {
 
 /// Whether clients' requests make this row or record of the books. The others are notes about the cluster, the books and their readers.
 pub fn is_of_clients(key: &[u8]) -> bool {
-    !matches!(
-        key,
-        [] | [REFERENCE_PREFIX]
-            | [DIRECTORY_PREFIX | ACTION_PREFIX | NAMESPACES_PREFIX | PROVENANCE_PREFIX, ..]
-            | [CURSOR_PREFIX | TENANT_CURSOR_PREFIX, ..]
-    )
+    !matches!(key, [] | [DIRECTORY_PREFIX | CURSOR_PREFIX | TENANT_CURSOR_PREFIX, ..])
+        && !is_note(key)
+}
+
+#[test]
+fn a_sealed_range_knows_the_rows_that_a_read_of_the_past_needs() {
+    let [action, namespaces] = [ACTION_PREFIX, NAMESPACES_PREFIX].map(|it| Key::new(&[it]));
+    let notes = [backfill(), calendar(), census(), origin(), action, namespaces];
+    assert!(notes.iter().all(|key| is_note(key)));
+    let passes = |request| matches!(request, tally_types::Request::Data(it) if it.passes_seal(Default::default()));
+    assert!(passes(crate::dates::Correction::barrier(AccountId(7))));
+    assert!(!passes(crate::Account::request(AccountId(7), tally_types::When::Now)));
 }
 
 /// The key of the books' [`Source`](crate::imported::Source).

@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tally_types::{
-    AdoptionStage, Descriptor, Gap, LogPoint, NameHash, NodeId, RangeId, Span, Timestamp,
+    AdoptionStage, Descriptor, Fence, Gap, LogPoint, NameHash, NodeId, RangeId, Span, Timestamp,
 };
 
 use crate::{Disk, RangeState, StoreId, eras::Eras, replay::Provenance, store_table::StoreTable};
@@ -43,6 +43,8 @@ pub struct Adoption {
     pub gaps: Vec<Gap>,
     /// Whether the parent was itself recovered, and no survivor knows of its verification.
     pub is_parent_shut: bool,
+    /// The furthest fence that any survivor knows of. A range that missed it must not pay again.
+    pub fence: Option<Fence>,
 }
 
 impl Adoption {
@@ -55,12 +57,13 @@ impl Adoption {
     ) -> Self {
         let (mut generation, mut start, mut high) = (0, LogPoint::default(), Timestamp::ZERO);
         // A replica may have missed a whole recovery, or only its verification.
-        let mut newest = (0, false, Vec::new());
+        let (mut newest, mut fence) = ((0, false, Vec::new()), None);
         for state @ RangeState { descriptor, applied, high: logged, ceiling, .. } in survivors {
             generation = generation.max(descriptor.generation + LEAP);
             start.index = start.index.max(applied.index + 1);
             start.term = start.term.max(applied.term + LEAP);
             high = high.max(*logged).max(*ceiling);
+            fence = fence.max(state.contents.fence());
             let gaps = state.gaps();
             newest = newest.max((gaps.len(), !descriptor.is_unverified(), gaps));
         }
@@ -71,7 +74,14 @@ impl Adoption {
         }
         let high = high.max(intact_through);
         let gap = Gap { intact_through, resumed: Timestamp::MAX, parent: NameHash::of(parent) };
-        Self { generation, start, high, gaps: gap.after(&earlier), is_parent_shut: !was_open }
+        Self {
+            generation,
+            start,
+            high,
+            gaps: gap.after(&earlier),
+            is_parent_shut: !was_open,
+            fence,
+        }
     }
 
     /// The new cluster has the same books as its parent up to this moment.
@@ -112,6 +122,9 @@ impl RangeState {
         // No lease of the old cluster binds the new one.
         (self.opened, self.promised) = (None, Timestamp::ZERO);
         (self.high, self.ceiling) = (adoption.high, Timestamp::ZERO);
+        if let Some(fence) = adoption.fence.filter(|_| id != RangeId::DIRECTORY) {
+            self.contents = self.contents.behind(fence);
+        }
     }
 
     /// Marks a replica that a recovery did not choose. See [`Replayed::outdated`](crate::Replayed::outdated).

@@ -283,7 +283,7 @@ impl Leader {
                 let (span, next) = (descriptor.span.clone(), ctx.group.last_index() + 1);
                 let horizon = ctx.state.oldest_valid_read();
                 let mut tenure = Tenure::new(&mut guard, span, floor, locks, horizon, next);
-                tenure.set_intake(self.room.intake);
+                tenure.set_intake(self.room.intake_of(ctx.state));
                 tenure.warm_up(mem::take(&mut self.warm_rows));
                 let id = TenureId { range: descriptor.id, opened };
                 self.phase = Phase::Serving(id, RunningTenure::new(tenure));

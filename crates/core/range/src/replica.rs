@@ -181,7 +181,8 @@ impl Replica {
         let leader = self.leader.as_ref().filter(|leader| leader.tenure().is_some())?;
         let (size, load) = (leader.size.clone(), leader.traffic.load.clone());
         let (lease_expires, is_shut) = (leader.lease.end(), self.state.contents.is_shut());
-        Some(RangeStatus { route: self.route(), lease_expires, size, load, is_shut })
+        let fence = self.state.contents.fence();
+        Some(RangeStatus { route: self.route(), lease_expires, size, load, is_shut, fence })
     }
 
     /// The running tenure, if the replica is serving.

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use tally_storage::{LogPoint, Write};
 use tally_txn::{Locks, Redo, WarmRows};
 use tally_types::{
-    AdoptionStage, Contents, DIRECTORY_PREFIX, Descriptor, Gap, History, LOG_DISORDER, NameHash,
-    NodeId, Position, RangeId, Span, Timestamp, format9, versioned, wire,
+    AdoptionStage, Contents, DIRECTORY_PREFIX, Descriptor, Fence, Gap, History, LOG_DISORDER,
+    NameHash, NodeId, Position, RangeId, Span, Timestamp, format9, versioned, wire,
 };
 
 use self::revival::Revival;
@@ -98,6 +98,8 @@ pub enum Command {
         /// The work.
         redo: Redo,
     },
+    /// A final backup takes the range on to this fence, unless a rival has got there first.
+    Fence(Fence),
 }
 
 impl Command {
@@ -175,7 +177,7 @@ pub struct RangeState {
     pub(crate) continuous_since: Timestamp,
     /// Which of its history is in the archive.
     pub archive: ArchiveState,
-    /// Whether the range is blank, written to, or at some stage of a restore.
+    /// Whether the range is blank, written to, at some stage of a restore, or fenced.
     pub contents: Contents,
     /// When the first tenure opened, of the founding range that this one descends from.
     pub founded: Option<Timestamp>,
@@ -293,7 +295,7 @@ impl RangeState {
 
     /// When the books began. Splits and merges keep it, so all data ranges agree.
     pub(crate) fn beginning(&self) -> Timestamp {
-        match self.contents {
+        match self.contents.unfenced() {
             Contents::Restored { began, .. } => began,
             _ => self.founded.expect("a tenure has opened"),
         }
@@ -319,7 +321,7 @@ impl RangeState {
     /// The gaps of its history. A restore of format 9 recorded none, and nothing of its parent.
     pub(crate) fn gaps(&self) -> Vec<Gap> {
         let mut gaps = self.descriptor.gaps.clone();
-        if let Contents::Restored { backup, .. } = self.contents
+        if let Contents::Restored { backup, .. } = self.contents.unfenced()
             && gaps.iter().all(|gap| backup < gap.intact_through)
         {
             // A revival or a recovery overwrites when the restore ended. It began after the founding.
@@ -395,6 +397,13 @@ impl RangeState {
             self.high = gaps.iter().map(|gap| gap.resumed).fold(self.high, Ord::max);
             Arc::make_mut(&mut self.descriptor).gaps = gaps;
             self.continuous_since = Timestamp::MAX;
+        }
+    }
+
+    pub(crate) fn advance_fence(&mut self, fence: Fence) {
+        assert!(self.opened.is_none(), "a tenure keeps the fence that it opened with");
+        if self.contents.takes(fence) {
+            self.contents = self.contents.behind(fence);
         }
     }
 

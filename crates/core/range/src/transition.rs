@@ -72,6 +72,7 @@ impl RangeState {
                 return Some(Transition::Advanced);
             }
             Command::Advance(_) | Command::Finish(..) => reached("restore overtaken by a write"),
+            Command::Fence(fence) => self.advance_fence(fence),
             Command::Barrier => {}
             Command::Closed(time) => self.closed = self.closed.max(time),
             Command::Lanes(change) => self.lanes.apply(change),

@@ -490,6 +490,11 @@ impl<T> Router<T> {
         match rejection {
             Rejection::Invalid(reason) => self.finish(now, serial, Err(Failure::Invalid(reason))),
             Rejection::Importing => self.finish(now, serial, Err(Failure::Importing)),
+            // A call that has waited at a replica is taken up again as a plain read.
+            Rejection::Fenced(_) if matches!(pending.request, Request::Salvage(_)) => {
+                self.sleep(now, serial);
+            }
+            Rejection::Fenced(fenced) => self.finish(now, serial, Err(Failure::Fenced(fenced))),
             Rejection::TooFarAhead => self.finish(now, serial, Err(Failure::TooFarAhead)),
             Rejection::Archive(fault) => self.finish(now, serial, Err(Failure::Archive(fault))),
             Rejection::Denied(denial) => self.deny(now, serial, Failure::Denied(denial)),

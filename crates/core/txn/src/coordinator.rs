@@ -261,7 +261,7 @@ impl Coordinator {
     fn proceed(&mut self, handle: SlabHandle, context: &mut CoordinatorContext) {
         let (id, open) = self.open.get_mut(handle).expect("the id is open");
         if context.out.intake != Intake::All && !open.is_claimed {
-            open.refuse_for_want_of_room(context.out);
+            open.refuse_new_work(context.out);
         }
         let next = first_commit(&open.waiting).map(|(_, transaction)| transaction.clone());
         let is_claim = |waiting: &Waiting| matches!(waiting.want, Want::ClaimId(_));
@@ -360,6 +360,9 @@ impl Coordinator {
             }
             Err(Failure::DiskFull) => {
                 self.abort(vote_id.open, Some(Rejection::Overloaded(Overload::DiskFull)), context)
+            }
+            Err(Failure::Fenced(fenced)) => {
+                self.abort(vote_id.open, Some(Rejection::Fenced(fenced)), context)
             }
             Err(Failure::Archive(fault)) => {
                 self.abort(vote_id.open, Some(Rejection::Archive(fault)), context)

@@ -344,7 +344,7 @@ impl Tenure {
         }
     }
 
-    /// Says which new writes the range's disks have room for.
+    /// Says which new writes the range takes.
     pub fn set_intake(&mut self, intake: Intake) {
         self.out.intake = intake;
     }

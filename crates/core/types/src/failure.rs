@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Overload;
+use crate::{Fenced, Overload};
 
 /// Why the archive was of no use. The log of the node that found out has the details.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -65,6 +65,9 @@ pub enum Failure {
     /// It changed nothing, and never will.
     #[error("an import into the books is unfinished")]
     Importing,
+    /// It changed nothing, and never will.
+    #[error(transparent)]
+    Fenced(Fenced),
     /// It may have taken effect, or may yet. Send it again unchanged.
     #[error("the outcome is unknown; send the request again unchanged")]
     OutcomeUnknown,

@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Gap, Key, NameHash, NodeId, Position, Span, Timestamp, Value, format9};
+use crate::{Fence, Gap, Key, NameHash, NodeId, Position, Span, Timestamp, Value, format9};
 
 /// Names a range. A range keeps its id and its start for life, and ids are never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -129,6 +129,8 @@ pub struct RangeStatus {
     pub load: Option<Load>,
     /// Whether it serves nothing, since a restore is unfinished.
     pub is_shut: bool,
+    /// How far a final backup has got with it.
+    pub fence: Option<Fence>,
 }
 
 /// An estimate of a range's stored data.

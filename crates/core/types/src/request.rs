@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ArchiveFault, Attempt, CallId, ClusterFormat, Committed, Contents, Decision, Denial,
-    DirectoryRequest, Follow, Followed, Head, History, Interval, Key, NodeId, NodeStatus, Obstacle,
-    Op, Overload, Position, RangeStatus, RankedOp, Record, Refusal, Report, ReportResponse,
-    Reshape, Restore, Route, Row, Span, Timestamp, Transaction, Value, Version, Vote, is_collected,
-    is_index, limits::ITEM_BYTES, testhooks::reached,
+    DirectoryRequest, Fence, Fenced, Follow, Followed, Head, History, Interval, Key, NodeId,
+    NodeStatus, Obstacle, Op, Overload, Position, RangeStatus, RankedOp, Record, Refusal, Report,
+    ReportResponse, Reshape, Restore, Route, Row, Span, Timestamp, Transaction, Value, Version,
+    Vote, is_collected, is_index, limits::ITEM_BYTES, testhooks::reached,
 };
 
 /// A request, numbered by its sender.
@@ -186,7 +186,8 @@ pub enum Request {
     /// the voter is to read whole from its own store. Answered with `Published`.
     VerifyFile(Arc<[u8]>),
     /// From a client: a read that a range serves although it is
-    /// [unverified](crate::Descriptor::is_unverified), and so may have parts of torn transactions.
+    /// [unverified](crate::Descriptor::is_unverified), and so may have parts of torn transactions, or
+    /// although its [`Fence`] is sealed.
     Salvage(Box<DataRequest>),
     /// From a consumer of the change feed, to a node with leases. Answered with `Followed`.
     Follow(Box<Follow>),
@@ -235,6 +236,9 @@ pub enum RangeRequest {
     /// Opens an [unverified](crate::Descriptor::is_unverified) range, and ends its gap at this
     /// timestamp. Answered with `Routes`, once the range is open.
     Resume(Position, Timestamp),
+    /// Takes the range on to this fence, if that [may follow](Fence::may_follow) its own. With none, it only asks.
+    /// Either way, answered with `Fence`, once the range has committed a new entry.
+    Fence(Box<Position>, Option<Fence>),
 }
 
 /// A step of the commit protocol, between a transaction's coordinator and one of its rows.
@@ -293,7 +297,12 @@ impl Request {
         match self {
             Self::Data(it) => it.is_write(),
             Self::Salvage(it) => it.is_write(),
-            Self::Range(it) => matches!(it, RangeRequest::Restore(_) | RangeRequest::Resume(..)),
+            Self::Range(it) => matches!(
+                it,
+                RangeRequest::Restore(_)
+                    | RangeRequest::Resume(..)
+                    | RangeRequest::Fence(_, Some(_))
+            ),
             Self::Directory(it) => matches!(**it, DirectoryRequest::Order(..)),
             Self::Protocol(it) => matches!(it, ProtocolRequest::Prepare { .. }),
             Self::Reshape { .. } => true,
@@ -399,6 +408,7 @@ impl RangeRequest {
             | Self::Archived(position)
             | Self::Resume(position, _)
             | Self::Backup(position) => position,
+            Self::Fence(position, _) => position,
             Self::Restore(step) => step.position(),
         }
     }
@@ -557,6 +567,8 @@ pub enum Response {
     Stopped { at: Option<Box<Obstacle>>, has_lost_copy: bool },
     /// The cluster's format.
     Format(ClusterFormat),
+    /// A range's fence, the highest timestamp in its log, and where it ends.
+    Fence { fence: Option<Fence>, high: Timestamp, end: Box<Position> },
 }
 
 /// Why one node did not answer one call. Except for `Interrupted`, the call changed nothing.
@@ -589,6 +601,8 @@ pub enum Rejection {
     Contended,
     /// The books have only a part of an export, and clients are shut out until they have all of it.
     Importing,
+    /// A final backup has fenced the cluster.
+    Fenced(Fenced),
 }
 
 #[cfg(test)]

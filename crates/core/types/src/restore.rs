@@ -8,7 +8,7 @@ use std::{cmp::Ordering, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Gap, Key, Position, Record, Timestamp, Version, wire};
+use crate::{Fence, Gap, Key, Position, Record, Timestamp, Version, wire};
 
 /// A replica says that a blank range is empty only if its safe time is this fresh, since the
 /// replica might have missed a restore. A restore waits this long between shutting the ranges and
@@ -32,12 +32,53 @@ pub enum Contents {
     Restored { backup: Timestamp, began: Timestamp },
     /// It began empty.
     Written,
+    /// A final backup has begun to fence it. If it was `Restored`, it keeps that `backup` and `began`.
+    Fenced { fence: Fence, restored: Option<(Timestamp, Timestamp)> },
 }
 
 impl Contents {
     /// Whether the range refuses reads and writes.
     pub fn is_shut(self) -> bool {
         matches!(self, Self::Loading { .. })
+    }
+
+    /// Its fence, even one that was called off.
+    #[inline]
+    pub fn fence(self) -> Option<Fence> {
+        if let Self::Fenced { fence, .. } = self { Some(fence) } else { None }
+    }
+
+    /// The last moment that can be read, if its fence is sealed.
+    #[inline]
+    pub fn sealed_at(self) -> Option<Timestamp> {
+        self.fence()?.sealed_at()
+    }
+
+    /// Where its data comes from, whatever its fence.
+    pub fn unfenced(self) -> Self {
+        match self {
+            Self::Fenced { restored: Some((backup, began)), .. } => {
+                Self::Restored { backup, began }
+            }
+            Self::Fenced { restored: None, .. } => Self::Written,
+            other => other,
+        }
+    }
+
+    /// The same data, behind this `fence`. A range that is shut takes none.
+    pub fn behind(self, fence: Fence) -> Self {
+        match self.unfenced() {
+            _ if self.is_shut() => self,
+            Self::Restored { backup, began } => {
+                Self::Fenced { fence, restored: Some((backup, began)) }
+            }
+            _ => Self::Fenced { fence, restored: None },
+        }
+    }
+
+    /// Whether a range can go on to this `fence`.
+    pub fn takes(self, fence: Fence) -> bool {
+        !self.is_shut() && fence.may_follow(self.fence())
     }
 
     /// Whether a restore can take a range from this to `next`.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, Transaction};
+use crate::{Action, Fenced, Overload, Rejection, Transaction};
 
 /// The room on the fullest of a node's volumes, in bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,7 +39,7 @@ pub enum Fullness {
     Scarce,
 }
 
-/// Which new writes a range has room for. Whatever this says, a write that was made is found again, and
+/// Which new writes a range takes. Whatever this says, a write that was made is found again, and
 /// one that is prepared is decided.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Intake {
@@ -50,9 +50,19 @@ pub enum Intake {
     Urgent,
     /// None.
     Nothing,
+    /// None, however much room there is.
+    Fenced(Fenced),
 }
 
 impl Intake {
+    /// What a write is told that it does not take.
+    pub fn refusal(self) -> Rejection {
+        match self {
+            Self::Fenced(fenced) => Rejection::Fenced(fenced),
+            _ => Rejection::Overloaded(Overload::DiskFull),
+        }
+    }
+
     /// Whether a coordinator may begin an attempt at `transaction`.
     #[inline]
     pub fn takes(self, transaction: &Transaction) -> bool {
@@ -62,7 +72,7 @@ impl Intake {
         match self {
             Self::All => true,
             Self::Urgent => transaction.ops.first().is_some_and(|op| is_urgent(&op.action)),
-            Self::Nothing => false,
+            Self::Nothing | Self::Fenced(_) => false,
         }
     }
 
@@ -73,7 +83,7 @@ impl Intake {
         match self {
             Self::All => true,
             Self::Urgent => matches!(id, [1, .., 0xff, 2]),
-            Self::Nothing => false,
+            Self::Nothing | Self::Fenced(_) => false,
         }
     }
 }

@@ -2,12 +2,12 @@
 
 use std::{
     collections::BTreeSet,
-    convert::Infallible,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use tally_client::{Client, History, Salvage, with_retries};
+use futures::future::join;
+use tally_client::{Client, Error as ClusterError, History, Salvage, with_retries};
 use tally_types::{Contents, Timestamp};
 use tokio::time::sleep;
 
@@ -19,7 +19,6 @@ use crate::{
     layer::{Base, Layer, Reach},
     manifest::Manifest,
     nodes::Nodes,
-    part::Part,
     scheduler::Scheduler,
     task::Direction,
 };
@@ -46,15 +45,16 @@ pub async fn backup(
     Series::begin(client, repository, kind, progress).await?.take().await
 }
 
-/// Takes a layer `every` so often, for ever, and tells `saved` of each. It begins with a full backup if
-/// the repository has none, and from then on outlasts any outage of the cluster or the store.
+/// Takes a layer `every` so often, and tells `saved` of each. It begins with a full backup if the repository
+/// has none, and from then on outlasts any outage of the cluster or the store. It returns once the
+/// cluster is fenced for good, and the repository has a final backup.
 pub async fn follow(
     client: &Client,
     repository: &Repository,
     every: Duration,
     progress: &dyn Progress,
     mut saved: impl FnMut(Summary),
-) -> Result<Infallible> {
+) -> Result<()> {
     repository.reach().await?;
     let mut has_ever_saved = false;
     loop {
@@ -63,16 +63,23 @@ pub async fn follow(
             let mut series = Series::begin(client, repository, Kind::Following, progress).await?;
             while !has_saved || reviewed.elapsed() < REVIEW_INTERVAL {
                 let began = Instant::now();
-                saved(series.take().await?);
+                let summary = series.take().await?;
+                saved(summary);
+                if summary.is_final {
+                    return Ok(true);
+                }
                 has_saved = true;
                 sleep(every.saturating_sub(began.elapsed())).await;
             }
-            Result::Ok(())
+            Result::Ok(false)
         };
         let ended = layers.await;
         has_ever_saved |= has_saved;
         match ended {
-            Ok(()) => {}
+            Ok(true) => return Ok(()),
+            Ok(false) => {}
+            // The next series finds the seal.
+            Err(Error::Cluster(ClusterError::Fenced(_))) => sleep(Duration::from_secs(1)).await,
             // What the last layer rested on may have been deleted, in favour of a newer full backup.
             Err(error) if has_saved || (has_ever_saved && error.may_be_outage()) => {
                 progress
@@ -85,14 +92,15 @@ pub async fn follow(
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Kind {
+pub enum Kind {
     Full,
     Incremental,
+    /// Incremental, or full if there is nothing to rest on.
     Following,
 }
 
 /// Backups of one history, each a layer on the one before.
-struct Series<'a> {
+pub struct Series<'a> {
     client: Client,
     nodes: Nodes,
     repository: &'a Repository,
@@ -100,6 +108,8 @@ struct Series<'a> {
     kind: Kind,
     books: Arc<History>,
     cut: Option<Timestamp>,
+    /// Set once every range's fence is known to be sealed. Its backups are then final.
+    sealed_at: Option<Timestamp>,
     base: Option<Base>,
     interrupted: Option<Plan>,
     /// The full backup at the bottom, once all files from there up have been seen.
@@ -107,7 +117,7 @@ struct Series<'a> {
 }
 
 impl<'a> Series<'a> {
-    async fn begin(
+    pub async fn begin(
         client: &Client,
         repository: &'a Repository,
         kind: Kind,
@@ -115,10 +125,15 @@ impl<'a> Series<'a> {
     ) -> Result<Self> {
         let salvage = with_retries(|| client.salvage(CROSS_CHECK_BYTES)).await?;
         let client = if salvage.is_some() { client.salvaging() } else { client.clone() };
-        for contents in with_retries(|| client.begin_backup()).await? {
-            if let Contents::Loading { backup, .. } = contents {
+        let ranges = with_retries(|| client.begin_backup()).await?;
+        for contents in &ranges {
+            if let Contents::Loading { backup, .. } = *contents {
                 return Err(Error::Restoring(backup));
             }
+        }
+        let sealed_at = ranges.iter().find_map(|range| range.sealed_at());
+        if ranges.iter().any(|range| range.sealed_at() != sealed_at) {
+            return Err(Error::HalfSealed);
         }
         let mut books = with_retries(|| client.history()).await?;
         let mut catalog = Catalog::read(repository).await?;
@@ -151,13 +166,22 @@ impl<'a> Series<'a> {
             progress,
             kind,
             cut: salvage.map(|it| it.whole_through.max(books.began)),
+            sealed_at: None,
             books,
             base: below.as_ref().map(Base::of),
             interrupted: None,
             checked_from: None,
         };
         series.interrupted = Plan::interrupted(repository, &mut catalog, &series.purpose()).await?;
+        if let Some(at) = sealed_at.filter(|_| salvage.is_none()) {
+            series.note_seal(at);
+        }
         Ok(series)
+    }
+
+    /// Notes that every range's fence is sealed at this moment. Only a scan that salvages gets past that.
+    pub fn note_seal(&mut self, at: Timestamp) {
+        (self.sealed_at, self.client) = (Some(at), self.client.salvaging());
     }
 
     fn purpose(&self) -> Purpose {
@@ -166,13 +190,23 @@ impl<'a> Series<'a> {
     }
 
     /// Takes the next backup.
-    async fn take(&mut self) -> Result<Summary> {
+    pub async fn take(&mut self) -> Result<Summary> {
+        self.take_above(Timestamp::ZERO).await
+    }
+
+    /// The same, as of a moment that is no earlier than `floor`, whatever the clocks say.
+    pub async fn take_above(&mut self, floor: Timestamp) -> Result<Summary> {
+        if let Some(saved) = self.saved_final().await? {
+            return Ok(saved.summary());
+        }
+        let (floor, is_final) =
+            (floor.max(self.sealed_at.unwrap_or_default()), self.sealed_at.is_some());
         self.nodes.refresh(&self.client).await;
         let (repository, mut reach) = (self.repository, Reach::ALL);
         let (claim, manifest, full, tasks) = loop {
-            let claim = self.claim_a_moment().await?;
+            let claim = self.claim_a_moment(floor).await?;
             self.interrupted.take_if(|plan| plan.through >= claim.backup);
-            let direction = Direction::Backup { claim, is_salvage: self.cut.is_some() };
+            let direction = Direction::Backup { claim, is_salvage: self.cut.is_some() || is_final };
             let (cluster, job) = ((&self.client, &self.nodes), (&*self.books.cluster, direction));
             let mut layer = Layer {
                 scheduler: Scheduler::new(cluster, repository, job, self.progress),
@@ -180,11 +214,17 @@ impl<'a> Series<'a> {
                 books: &self.books,
                 base: self.base.as_ref(),
                 is_cut: self.cut.is_some(),
+                is_final,
                 is_resumable: false,
             };
             let filled = async {
                 let manifest = layer.fill(&mut reach, self.purpose(), self.interrupted.as_ref());
-                let manifest = Arc::new(manifest.await?);
+                let (manifest, tokens) = join(manifest, self.nodes.tokens()).await;
+                let manifest = Arc::new(Manifest { tokens, ..manifest? });
+                // Any other backup goes on without the directory.
+                if is_final && self.kind == Kind::Following && manifest.tokens.is_none() {
+                    return Err(Error::NoTokens);
+                }
                 // Until now, nothing of this series has kept other books out of the place.
                 if !manifest.is_empty() && self.base.as_ref().is_none_or(|it| it.top.is_empty()) {
                     Catalog::read(repository).await?.refuse_other_books(manifest.began).await?;
@@ -221,25 +261,34 @@ impl<'a> Series<'a> {
         repository.manifest(at).await?.ok_or(Error::Unfinished(at))?;
         self.nodes.note_saved(at).await;
 
-        let (items, archived_items, bytes) = Part::totals(manifest.parts());
-        let summary = Summary {
-            timestamp: at,
-            backup: at,
-            has_keys: manifest.rows_since != Manifest::NO_ROWS,
-            base: manifest.base,
-            items,
-            bytes,
-            archived_items,
-            resumed_items: self.interrupted.take().map_or(0, |plan| plan.adopted_items()),
-            tasks,
-        };
+        let resumed_items = self.interrupted.take().map_or(0, |plan| plan.adopted_items());
+        let summary = Summary { resumed_items, tasks, ..manifest.summary() };
         self.base = Some(Base::with_layer(self.base.take(), manifest));
         self.checked_from = Some(full);
         Ok(summary)
     }
 
+    /// The final backup that a sealed cluster has left there already, if no other is needed. A restore takes
+    /// the newest backup, so such a cluster must add none once its successor may be using the place.
+    async fn saved_final(&self) -> Result<Option<Arc<Manifest>>> {
+        let Some(sealed_at) = self.sealed_at else { return Ok(None) };
+        let (mut catalog, mut saved) = (Catalog::read(self.repository).await?, None);
+        for backup in catalog.backups.clone().into_iter().take_while(|it| *it > sealed_at) {
+            match catalog.manifest(backup).await {
+                Ok(Some(it)) if !it.is_of(&self.books) => return Err(Error::Superseded(backup)),
+                Ok(found) => saved = saved.or(found),
+                Err(Error::Damaged { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let Some(saved) = saved.filter(|it| it.is_final && self.kind != Kind::Full) else {
+            return Ok(None);
+        };
+        self.check_files(&saved).await.map(|_| Some(saved))
+    }
+
     /// The cut, or else a moment after all that has been acknowledged, whose folder no other job has.
-    async fn claim_a_moment(&self) -> Result<Claim> {
+    async fn claim_a_moment(&self, floor: Timestamp) -> Result<Claim> {
         let base = self.base.as_ref().map(|base| base.top.timestamp);
         let claim = |at| self.repository.claim(at, self.kind == Kind::Following);
         if let Some(cut) = self.cut {
@@ -248,7 +297,7 @@ impl<'a> Series<'a> {
             }
             return claim(cut).await?.ok_or(Error::CutIsTaken);
         }
-        let mut at = with_retries(|| self.client.clock()).await?.latest;
+        let mut at = with_retries(|| self.client.clock()).await?.latest.max(floor.next());
         if let Some(base) = base.filter(|base| *base >= at) {
             return Err(Error::FromTheFuture(base));
         }

@@ -232,6 +232,8 @@ mod tests {
             rows,
             rows_since,
             rows_continue,
+            is_final: false,
+            tokens: None,
         }
     }
 

@@ -14,7 +14,7 @@ use crate::{Error, Repository, Result, manifest::Manifest, repository::files_in}
 
 /// How the name of a claim begins.
 const CLAIM: &str = "claim-";
-/// How it ends, if `--follow` made it.
+/// How it ends, if `--follow` or `--final` made it.
 const FOLLOWER: &str = "-follower";
 /// An empty file that says that the backup failed.
 const ABANDONED: &str = "abandoned";

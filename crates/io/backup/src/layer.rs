@@ -66,6 +66,7 @@ pub struct Layer<'a> {
     pub books: &'a History,
     pub base: Option<&'a Base>,
     pub is_cut: bool,
+    pub is_final: bool,
     /// Whether its folder has a checkpoint.
     pub is_resumable: bool,
 }
@@ -121,6 +122,8 @@ impl Layer<'_> {
             rows,
             rows_since,
             rows_continue,
+            is_final: self.is_final,
+            tokens: None,
         })
     }
 

@@ -36,10 +36,10 @@
 //! | Side | Modules |
 //! |---|---|
 //! | The repository | `part`, `manifest` and `archived` are its files, `claim` a folder, and `chain` the layers |
-//! | The command | `backup`, `layer` and `copying` one way; `restore`, `verify`, `cuts` and `scatter` the other; `scheduler` for both |
+//! | The command | `backup`, `fence`, `layer` and `copying` one way; `restore`, `verify`, `cuts` and `scatter` the other; `scheduler` for both |
 //! | A node | `host` says where it may go, and `worker` runs a `task` |
 //!
-//! Left out: the directory, and so tokens and manual splits; encryption; deleting old backups.
+//! Left out: the directory, but for the hashes of its tokens, and so manual splits; encryption; deleting old backups.
 
 mod archived;
 mod backup;
@@ -48,6 +48,7 @@ mod claim;
 mod cluster;
 mod copying;
 mod cuts;
+mod fence;
 mod host;
 mod layer;
 mod manifest;
@@ -63,6 +64,7 @@ mod verify;
 mod worker;
 
 pub use backup::{backup, follow};
+pub use fence::{call_off, final_backup};
 pub use host::Host;
 pub use repository::Repository;
 pub use restore::{Target, restore};
@@ -80,6 +82,8 @@ pub struct Summary {
     pub backup: Timestamp,
     /// False if a restore had to leave users' keys out.
     pub has_keys: bool,
+    /// Whether it has all that its cluster will ever commit, since that is fenced for good.
+    pub is_final: bool,
     /// For an incremental backup, that of the one below it.
     pub base: Option<Timestamp>,
     /// The versions and records in that backup, or for a restore in all its layers.
@@ -185,6 +189,32 @@ pub enum Error {
     Mismatch,
     #[error("users' keys took longer to copy than the nodes keep their old versions")]
     KeysCollected,
+    #[error("the fence was called off meanwhile, so the cluster takes writes again")]
+    CalledOff,
+    #[error(
+        "the fence is sealed, and cannot be called off, since another cluster may have taken over; \
+         restore the final backup into a new cluster"
+    )]
+    Sealed,
+    #[error("a final backup has sealed the fence of only some ranges; finish it with --final")]
+    HalfSealed,
+    #[error(
+        "this cluster is fenced, and backup {0} there is of another cluster and later, so a new one \
+         would hide it; back up to another place"
+    )]
+    Superseded(Timestamp),
+    #[error("the tokens could not be read, since the directory does not answer")]
+    NoTokens,
+    #[error(
+        "{0}. The cluster may now take no writes. Run `backup --final` again, to this place or \
+         another, or else run `backup --call-off`"
+    )]
+    LeftRaised(Box<Self>),
+    #[error(
+        "{0}. The cluster may now be fenced for good, with no final backup there. Run `backup --final` \
+         again, to this place or another"
+    )]
+    LeftSealed(Box<Self>),
     #[error("{0}")]
     Refused(String),
     #[error("the restore was cut short: {0}")]
@@ -222,6 +252,8 @@ impl Error {
                     | Self::Unclaimed
                     | Self::OtherArchive(_)
                     | Self::Bucket(_)
+                    | Self::HalfSealed
+                    | Self::NoTokens
                     | Self::Cluster(tally_client::Error::Invalid(_))
             )
     }

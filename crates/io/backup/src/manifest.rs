@@ -5,7 +5,7 @@ use serde_json::value::RawValue;
 use tally_types::{Gap, History, STORED_FORMATS, Timestamp};
 
 use crate::{
-    Error, Result, damaged,
+    Error, Result, Summary, TaskCounts, damaged,
     part::{Part, sha256},
 };
 
@@ -39,6 +39,13 @@ pub struct Manifest {
     /// If set, `rows` has only the versions since `base`, and adds to the base's.
     #[serde(default)]
     pub rows_continue: bool,
+    /// Every range of its cluster was fenced for good, so the books there end with this backup.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_final: bool,
+    /// The stored row of tokens, in hexadecimal, with every change up to `timestamp`. It has only their hashes.
+    /// `None` if the directory did not answer, and before format 13.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tokens: Option<String>,
 }
 
 /// What a later layer looks for in its cluster, to tell cheaply that it has the same history.
@@ -80,6 +87,23 @@ impl Manifest {
 
     pub fn parts(&self) -> impl Iterator<Item = &Part> {
         self.history.iter().chain(&self.rows)
+    }
+
+    /// What it holds, with nothing about the work of making it.
+    pub fn summary(&self) -> Summary {
+        let (items, archived_items, bytes) = Part::totals(self.parts());
+        Summary {
+            timestamp: self.timestamp,
+            backup: self.timestamp,
+            has_keys: self.rows_since != Self::NO_ROWS,
+            is_final: self.is_final,
+            base: self.base,
+            items,
+            bytes,
+            archived_items,
+            resumed_items: 0,
+            tasks: TaskCounts::default(),
+        }
     }
 
     pub fn name(timestamp: Timestamp) -> String {
@@ -133,6 +157,8 @@ fn no_flipped_bit_in_a_manifest_goes_unnoticed() {
         rows: Vec::new(),
         rows_since: timestamp,
         rows_continue: false,
+        is_final: true,
+        tokens: Some("0000".into()),
     };
     let whole = manifest.encode();
     assert!(Manifest::decode(timestamp, &whole).is_ok());

@@ -80,6 +80,12 @@ impl Nodes {
         }
     }
 
+    /// The row of tokens, in hexadecimal, unless the directory does not answer.
+    pub async fn tokens(&self) -> Option<String> {
+        let Answer::Tokens(row) = self.ask_any(&Call::Tokens).await? else { return None };
+        Some(hex::encode(row))
+    }
+
     async fn ask_any(&self, call: &Call) -> Option<Answer> {
         let first = rand::random_range(0..self.live.len().max(1));
         for link in self.live_links().cycle().skip(first).take(MAX_TRIES) {

@@ -88,6 +88,7 @@ pub async fn restore(
         timestamp: at,
         backup: top.timestamp,
         has_keys,
+        is_final: top.is_final && at == top.timestamp,
         base: chain.0.iter().rev().nth(1).map(|it| it.timestamp),
         items,
         bytes,

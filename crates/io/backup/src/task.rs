@@ -33,6 +33,8 @@ pub enum Call {
         /// Zero only asks.
         parts: u64,
     },
+    /// Asks for the hashes of the cluster's tokens, with their names and roles. Answered with `Tokens`.
+    Tokens,
 }
 
 /// What all the tasks of one backup or restore share.
@@ -56,7 +58,7 @@ pub enum Direction {
     Backup {
         /// Its name is a secret, so it also shows that the caller can write there itself.
         claim: Claim,
-        /// Whether the cluster is a recovered one that is shut.
+        /// Whether the cluster is a recovered one that is shut, or is fenced for good.
         is_salvage: bool,
     },
     /// Out of the backup with this timestamp, and those below it.
@@ -115,6 +117,8 @@ pub enum Answer {
     Loaded(u64),
     /// Nothing to tell.
     Done,
+    /// The row of tokens, as it is stored.
+    Tokens(Vec<u8>),
 }
 
 impl Task {

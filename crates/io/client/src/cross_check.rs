@@ -164,8 +164,10 @@ async fn own_beginning<C: Runtime>(client: &Client<C>) -> Result<Timestamp, Erro
     // All ranges agree on that moment, and asking the first would be logged as a backup.
     let request = RangeRequest::Backup(user_keys::keys::span().start).into();
     match client.cluster.call(request, Via::RouteWithRetries).await? {
-        Response::Contents { contents: Contents::Restored { backup, .. }, .. } => Ok(backup),
-        Response::Contents { .. } => client.beginning().await,
+        Response::Contents { contents, .. } => match contents.unfenced() {
+            Contents::Restored { backup, .. } => Ok(backup),
+            _ => client.beginning().await,
+        },
         _ => Err(Error::Unintelligible),
     }
 }

@@ -32,7 +32,7 @@ use tally_ledger::{
     feed::{Item, Pager},
     keys,
 };
-use tally_types::{Failure, History, Request, Response, Timestamp};
+use tally_types::{Failure, Fenced, History, Request, Response, Timestamp};
 use tokio::sync::Semaphore;
 
 pub use self::entries::EntryFeed;
@@ -151,6 +151,8 @@ impl<C: Detach> Feed<C> {
     /// after about `wait`. If `wait` is zero, a page that is not full has everything that was
     /// acknowledged before the call. So has any page that is empty.
     ///
+    /// The feed of a fenced cluster gives every change, and then fails with [`Error::Fenced`].
+    ///
     /// After an error, or if the future is dropped, the next call goes on from the last page. What has
     /// been read is kept, and so are the answers that arrive meanwhile, so that a page comes in the end.
     pub async fn next(&mut self, limit: u32, wait: Duration) -> Result<Page, Error> {
@@ -169,13 +171,21 @@ impl<C: Detach> Feed<C> {
         while !self.reader().has_read(is_enough) {
             self.is_unfinished = true;
             let field = self.start.map_or("since", |start| start.field());
-            self.read(wait, is_enough).await.map_err(|error| error.blaming(field))?;
+            match self.read(wait, is_enough).await {
+                Err(Error::Fenced(Fenced { sealed_at: Some(end) }))
+                    if self.reader().learn_end(end) =>
+                {
+                    continue;
+                }
+                read => read.map_err(|error| error.blaming(field))?,
+            }
             let before = mem::replace(&mut history, self.check_history().await?);
             if before.began == history.began {
                 break;
             }
         }
         self.is_unfinished = false;
+        self.reader().refuse_past_end()?;
         let tally_ledger::feed::Page { events, through } = self.reader().page(limit)?;
         let cursor = Cursor::new(Listing::Changes, &history, through);
         self.start = Some(Start::Cursor(cursor));

@@ -356,7 +356,9 @@ async fn hold_so_far<C: Cluster>(
 ) -> Result<(Moment, Option<FoundHold>), Error> {
     // Once the account is read, no hold that debits it can come at or below the read's timestamp.
     let at = client.fix_past(account, when).await?;
-    let Some(placed) = client.placed(account, id).await? else { return Ok((at, None)) };
+    let Some(placed) = none_by_then(client.placed(account, id).await)? else {
+        return Ok((at, None));
+    };
     Ok((at, hold_as_of(client, placed, account, at).await?))
 }
 
@@ -426,9 +428,20 @@ async fn unnamed_endings<C: Cluster>(
     let requests = [HoldEnding::find_capture(payer, id), HoldEnding::find_void(payer, id)];
     let mut endings = Vec::new();
     for result in client.cluster.call_all(requests.into_iter()).await {
-        endings.extend(HoldEnding::found(id, result?)?);
+        endings.extend(none_by_then(
+            result.map_err(Error::from).and_then(|it| HoldEnding::found(id, it)),
+        )?);
     }
     Ok(endings)
+}
+
+/// For a look-up that follows a read at some moment. A sealed cluster refuses only those that find nothing, and so
+/// had nothing by then.
+fn none_by_then<T>(found: Result<Option<T>, Error>) -> Result<Option<T>, Error> {
+    match found {
+        Err(Error::Fenced(_)) => Ok(None),
+        found => found,
+    }
 }
 
 /// Each capture's record quotes its hold, so the first few tell how many to ask for at once.

@@ -101,6 +101,7 @@ impl ImportGate {
                 _ if self.knows(Known::Open) => return Ok(()),
                 Ok(Err(Error::Overloaded)) => Some(Failure::Overloaded),
                 Ok(Err(Error::DiskFull)) => Some(Failure::DiskFull),
+                Ok(Err(Error::Fenced(fenced))) => Some(Failure::Fenced(fenced)),
                 Ok(Err(Error::ClockUncertain)) => Some(Failure::ClockUncertain),
                 _ => Some(Failure::Unavailable),
             }

@@ -9,7 +9,7 @@ use tally_ledger::{
     metadata_from_response,
 };
 use tally_types::{
-    DataRequest, Head, Key, Position, Response, ScanKind, Scanned, Span, Timestamp, When,
+    DataRequest, Fenced, Head, Key, Position, Response, ScanKind, Scanned, Span, Timestamp, When,
 };
 
 use crate::{Client, Cluster, Via, cluster::WINDOW, moments::Moment, statements::check_limit};
@@ -57,7 +57,14 @@ impl<C: Cluster> Client<C> {
             return Ok(Some(account));
         }
         let key = keys::name(name.as_str(), self.namespace());
-        let found = NameEntry::account_in(&head(self, key.clone(), When::Now).await?)?;
+        let found = match head(self, key.clone(), When::Now).await {
+            // A name never changes. But one that is free here may be taken in the cluster that took over.
+            Err(fenced @ Error::Fenced(Fenced { sealed_at: Some(end) })) => {
+                let head = head(self, key.clone(), When::At(end)).await?;
+                Some(NameEntry::account_in(&head)?.ok_or(fenced)?)
+            }
+            head => NameEntry::account_in(&head?)?,
+        };
         if let Some((cache, account)) = self.cluster.names().zip(found) {
             cache.0.insert(key, account);
         }
@@ -71,7 +78,10 @@ impl<C: Cluster> Client<C> {
         name: &AccountName,
         when: When,
     ) -> Result<Option<AccountId>, Error> {
-        let found = self.account_named(name).await?;
+        let found = match (self.account_named(name).await, when) {
+            (Err(Error::Fenced(_)), When::At(_)) => None,
+            (found, _) => found?,
+        };
         let (None, When::At(at)) = (found, when) else { return Ok(found) };
         // This waits for a moment that is ahead, by which the name may yet be taken.
         let key = keys::name(name.as_str(), self.namespace());
@@ -102,7 +112,13 @@ impl<C: Cluster> Client<C> {
 
     /// The name of an account that is known to exist.
     pub async fn name_of(&self, account: AccountId) -> Result<Option<AccountName>, Error> {
-        Ok(opening_terms(self, account, When::Now).await?.name)
+        let terms = match opening_terms(self, account, When::Now).await {
+            Err(Error::Fenced(Fenced { sealed_at: Some(end) })) => {
+                opening_terms(self, account, When::At(end)).await
+            }
+            terms => terms,
+        };
+        Ok(terms?.name)
     }
 
     /// Lists up to `limit` of the accounts whose names start with `prefix`, from the `cursor` that an earlier

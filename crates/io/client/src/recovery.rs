@@ -45,7 +45,7 @@ impl Salvage {
 
 impl<C: Cluster + Clone> Client<C> {
     /// A client whose scans a recovered cluster serves even while it is shut. They may then show parts
-    /// of torn transactions.
+    /// of torn transactions. A fenced cluster serves them too.
     pub fn salvaging(&self) -> Self {
         Self { is_salvaging: true, ..self.clone() }
     }

@@ -8,7 +8,7 @@ mod setups;
 use std::collections::BTreeSet;
 
 use tally_client::RangeInfo;
-use tally_types::{NodeId, NodeStatus, RangeId};
+use tally_types::{Fence, NodeId, NodeStatus, RangeId, Timestamp};
 
 use crate::advice;
 
@@ -26,6 +26,8 @@ pub struct Assessment {
     pub degraded: usize,
     /// How many an unfinished restore keeps shut.
     pub restoring: usize,
+    /// The moment at which the books end, if a final backup has fenced every range for good.
+    pub sealed_at: Option<Timestamp>,
     /// Each node's first range that is not committing.
     pub stalled: BTreeSet<RangeId>,
     /// Each node's first range that is stuck in a merge.
@@ -36,7 +38,7 @@ pub struct Assessment {
     pub hazards: Vec<String>,
     /// What to do, if some ranges have lost their majority.
     pub advice: Option<String>,
-    /// What is worth a look, but leaves the cluster well: mixed releases, and doubts of the table of regions.
+    /// What is worth a look, but leaves the cluster well: a sealed fence, mixed releases, and doubts of the table of regions.
     pub notes: Vec<String>,
 }
 
@@ -59,7 +61,14 @@ impl Assessment {
         if ranges.iter().any(|range| range.status.route.descriptor.is_unverified()) {
             hazards.push(format!("Ranges are shut: {}.", advice::UNVERIFIED));
         }
+        let (sealed_at, unfinished) = judge_fence(ranges);
+        hazards.extend(unfinished.map(String::from));
+        let mut notes = setups::notes(nodes);
+        notes.extend(sealed_at.map(|at| {
+            format!("A final backup has fenced the cluster for good. It answers reads up to {at}.")
+        }));
         Self {
+            sealed_at,
             ranges: ranges.len(),
             leaderless: ranges.iter().filter(|range| !range.fresh).map(|range| range.id).collect(),
             degraded: ranges.iter().filter(is_degraded).count(),
@@ -69,7 +78,7 @@ impl Assessment {
             broken_links: links.collect(),
             hazards,
             advice: advice::on_lost_majority(nodes, ranges),
-            notes: setups::notes(nodes),
+            notes,
         }
     }
 
@@ -105,6 +114,26 @@ impl Assessment {
         troubles.extend(self.hazards.iter().chain(&self.advice).cloned());
         troubles
     }
+}
+
+/// The moment that all ranges are sealed at, or else what to do about a fence that is unfinished.
+fn judge_fence(ranges: &[RangeInfo]) -> (Option<Timestamp>, Option<&'static str>) {
+    let books = ranges.iter().filter(|range| range.id != RangeId::DIRECTORY && range.fresh);
+    let fences = Vec::from_iter(books.map(|range| range.status.fence.and_then(Fence::refusal)));
+    let sealed_at = fences.iter().flatten().find_map(|fence| fence.sealed_at);
+    let advice = match sealed_at {
+        Some(_) if fences.iter().all(|it| *it == fences[0]) => return (sealed_at, None),
+        Some(_) => {
+            "A final backup has sealed the fence of only some ranges. If it is no longer running, run \
+             `tallydb backup --final` again."
+        }
+        None if fences.iter().any(Option::is_some) => {
+            "A final backup has stopped writes. If it is no longer running, run `tallydb backup --final` \
+             again, or `tallydb backup --call-off`."
+        }
+        None => return (None, None),
+    };
+    (None, Some(advice))
 }
 
 fn name_leaderless(ranges: &[RangeId]) -> Option<String> {

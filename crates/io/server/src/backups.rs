@@ -28,7 +28,7 @@ use tonic::Status;
 use self::marks::Mark;
 use crate::{
     Config,
-    access::{Caller, rules},
+    access::{Caller, Stored, TokenTable, rules},
     budget::Budget,
     connections::Connection,
     proto::Problem,
@@ -110,6 +110,10 @@ impl Backups {
                 in_background(run).await.map_err(failed)
             }
             Call::Saved(backup) => Ok(self.note_saved(backup).await.map(|()| Answer::Done)?),
+            Call::Tokens => {
+                let table = TokenTable::read(&self.gateway).await.map_err(Problem::from)?;
+                Ok(Answer::Tokens(table.encode()))
+            }
             Call::Loaded { restore, parts } => {
                 let raised = Mark::loaded_parts(restore).raise(&self.gateway, parts).await;
                 Ok(Answer::Loaded(raised.map_err(Problem::from)?))
@@ -168,7 +172,7 @@ fn permission_for(call: &Call) -> Permission {
             Direction::Backup { .. } => Permission::Audit,
             Direction::Restore(_) => Permission::Administer,
         },
-        Call::Saved(_) => Permission::Audit,
+        Call::Saved(_) | Call::Tokens => Permission::Audit,
         Call::Loaded { .. } => Permission::Administer,
     }
 }

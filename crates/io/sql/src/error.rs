@@ -137,6 +137,8 @@ fn cluster_code(error: &tally_client::Error) -> &'static str {
         tally_client::Error::Denied(Denial::Forbidden) => "42501",
         // PostgreSQL's "snapshot too old".
         tally_client::Error::HistoryChanged(_) => "72000",
+        // Its "object not in prerequisite state".
+        tally_client::Error::Fenced(_) => "55000",
         tally_client::Error::Unintelligible => "XX000",
         // Worth trying again.
         _ => "57P03",

@@ -17,6 +17,7 @@ mod damage;
 mod declines;
 mod events;
 mod failover;
+mod fences;
 mod floods;
 mod founding;
 mod full_disks;

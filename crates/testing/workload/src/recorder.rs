@@ -181,6 +181,7 @@ pub fn failure(error: &Error) -> Failure {
         | Error::Unavailable
         | Error::Archive(_)
         | Error::Importing
+        | Error::Fenced(_)
         | Error::ClockUncertain => Failure::Refused,
     }
 }

@@ -46,6 +46,7 @@ impl Cell {
                 size: None,
                 load: Some(Load { rate: self.loads[own], middle: None, hottest: None }),
                 is_shut: false,
+                fence: None,
             };
             let [peer, grpc, http] = Default::default();
             table.describe(&Member { id: id(own), zone: id(own).0, cores: 1, peer, grpc, http });

@@ -86,6 +86,7 @@ fn a_late_report_changes_nothing() {
             size: None,
             load: None,
             is_shut: false,
+            fence: None,
         };
         report(&mut toy, |report| report.leases.push(status));
         assert_eq!(listed(&mut toy), actual(&toy));
@@ -128,6 +129,7 @@ fn response_after(toy: &mut Toy, incarnation: u64, roll_call: Option<RollCall>) 
         size: None,
         load: None,
         is_shut: false,
+        fence: None,
     };
     let leases = toy.ranges.iter().map(|range| status(range.route.clone())).collect();
     report(toy, |report| {

@@ -28,7 +28,14 @@ fn range(id: u64, voters: [u16; 5]) -> RangeStatus {
         lost_after: None,
     };
     let route = Route { descriptor: descriptor.into(), term: 1, leader: Some(NodeId(3)) };
-    RangeStatus { route, lease_expires: Timestamp::MAX, size: None, load: None, is_shut: false }
+    RangeStatus {
+        route,
+        lease_expires: Timestamp::MAX,
+        size: None,
+        load: None,
+        is_shut: false,
+        fence: None,
+    }
 }
 
 /// Nodes 3, 4 and 5 are alone in their zones, so they count as members of whichever cell has more

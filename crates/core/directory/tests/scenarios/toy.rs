@@ -361,6 +361,7 @@ impl Toy {
                 let is_watched = self.now >= range.since + seconds(1);
                 RangeStatus {
                     is_shut: false,
+                    fence: None,
                     route: range.route.clone(),
                     lease_expires: Timestamp(self.now.0) + seconds(1),
                     size: Some(self.traffic.size(span)),

@@ -66,13 +66,26 @@ pub struct Streams {
     /// Oldest first, or the streams that are ahead could starve the one that the feed waits for.
     unasked: VecDeque<CatchUp>,
     asked: Vec<CatchUp>,
+    /// No window goes beyond this.
+    end: Timestamp,
 }
 
 impl Streams {
     /// For a consumer of `span` that has everything at or below `after`.
     pub fn new(span: Span, after: Timestamp) -> Self {
         let (window, streams, probes, unasked, asked) = Default::default();
-        Self { frontier: Frontier::new(span, after), window, streams, probes, unasked, asked }
+        let (frontier, end) = (Frontier::new(span, after), Timestamp::MAX);
+        Self { frontier, window, streams, probes, unasked, asked, end }
+    }
+
+    /// The same, for books whose fence is sealed at `end`. The consumer must ask for no calls once it has got there.
+    pub fn ending_at(span: Span, after: Timestamp, end: Timestamp) -> Self {
+        Self { end, ..Self::new(span, after) }
+    }
+
+    /// Where the books end, or the last timestamp.
+    pub fn end(&self) -> Timestamp {
+        self.end
     }
 
     /// About how much memory it holds, once the calls that are under way have been answered.
@@ -93,7 +106,7 @@ impl Streams {
 
     /// The calls to send now, for a consumer that wants more than `pager` has, and may use `max_bytes`.
     pub fn calls(&mut self, pager: &mut Pager, max_bytes: usize) -> Vec<(Ticket, Follow)> {
-        let window = self.window.get_or_insert_with(|| pager.window(Timestamp::MAX, max_bytes));
+        let window = self.window.get_or_insert_with(|| pager.window(self.end, max_bytes));
         window.max_bytes = max_bytes;
         let follow = |position: &Position, after, until, credit: usize| Follow {
             position: position.clone(),

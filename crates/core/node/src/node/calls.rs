@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tally_range::{Answers, Replica, Work, timing};
+use tally_range::{Answers, Replica, timing};
 use tally_txn::{Caller, Origin, Referral, Reveals};
 use tally_types::{
     Call, DataRequest, Forward, History, Interval, Outcome, Overload, RangeId, RangeRequest,
@@ -188,7 +188,7 @@ impl Node {
     fn serve_data(&mut self, range: RangeId, call: DataCall) {
         let DataCall { caller, ref request, is_salvage, arrived } = call;
         let replica = self.replicas.replica(range).expect("the layout lists it");
-        if !is_salvage && let Err(why) = replica.may_serve(Work::Client, &mut self.host) {
+        if !is_salvage && let Err(why) = replica.may_take(request, &mut self.host) {
             self.with(range, |replica, host| {
                 replica.turn_away(caller, call.request.into(), why, host)
             });

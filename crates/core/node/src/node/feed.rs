@@ -10,8 +10,8 @@ use std::{collections::BTreeMap, mem, time::Duration};
 use tally_range::timing::{CEILING_AHEAD, LEADER_SUSPICION_TIMEOUT};
 use tally_txn::{Caller, HistoricalRead, HistoricalScan, Reveals};
 use tally_types::{
-    Follow, Followed, Overload, Rejection, Request, Response, ScanKind, Span, Timestamp, Uptime,
-    testhooks::reached,
+    Fenced, Follow, Followed, Overload, Rejection, Request, Response, ScanKind, Span, Timestamp,
+    Uptime, testhooks::reached,
 };
 
 use super::Node;
@@ -63,9 +63,16 @@ struct Source {
     /// See [`Replica::resolved`](tally_range::Replica::resolved).
     resolved: (Timestamp, u64),
     is_unverified: bool,
+    sealed_at: Option<Timestamp>,
 }
 
 impl Source {
+    /// The seal that `follow` wants to read beyond, if any. The consumer then asks again, up to that.
+    fn seal_against(&self, follow: &Follow) -> Option<Timestamp> {
+        let is_exempt = follow.is_salvage || follow.until <= follow.after;
+        self.sealed_at.filter(|at| *at < follow.until && !is_exempt)
+    }
+
     fn resolved_for(&self, follow: &Follow) -> Timestamp {
         if self.is_unverified && !follow.is_salvage { Timestamp::ZERO } else { self.resolved.0 }
     }
@@ -131,6 +138,7 @@ impl Node {
             span: descriptor.span.clone(),
             resolved: hosted.replica.resolved(&self.host).unwrap_or_default(),
             is_unverified: descriptor.is_unverified(),
+            sealed_at: hosted.replica.state().contents.sealed_at(),
         }
     }
 
@@ -153,6 +161,9 @@ impl Node {
             }
         }
         let sources = leases.iter().chain(&leaderless).filter(|it| it.span.overlaps(&follow.span));
+        if let sealed_at @ Some(_) = sources.clone().find_map(|it| it.seal_against(follow)) {
+            return self.reject(caller, Rejection::Fenced(Fenced { sealed_at }));
+        }
         let through =
             sources.clone().map(|it| it.resolved_for(follow)).fold(follow.until, Ord::min);
         let is_in_past = match self.delay(Some(follow.after), false, arrived) {

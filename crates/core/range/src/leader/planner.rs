@@ -1,5 +1,5 @@
 //! Plans the next step of an *admin request*: a split, a merge, a replica move, a lease transfer or
-//! a stage of a restore. `admin.rs` carries the step out.
+//! a stage of a restore or a fence. `admin.rs` carries the step out.
 //!
 //! An admin request names an end state and keeps no progress of its own. So it is idempotent: it
 //! can be repeated, or given to a new leader, at any point. A step is chosen from the leader's
@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tally_txn::Caller;
 use tally_types::{
-    Contents, Descriptor, Fullness, Gap, MERGE_LIMIT, MIN_VOTERS, NodeId, Position, RangeId,
+    Contents, Descriptor, Fence, Fullness, Gap, MERGE_LIMIT, MIN_VOTERS, NodeId, Position, RangeId,
     RangeRequest, Rejection, Request, Reshape, Response, Restore, Size, Timestamp, Uptime,
     is_collected, wire,
 };
@@ -47,6 +47,8 @@ pub(crate) enum AdminGoal {
     Restored(Contents, Vec<Gap>),
     /// To be open after a recovery, from this timestamp on unless it was opened before.
     Resumed(Timestamp),
+    /// To have this fence, if any is given.
+    Fence(Option<Fence>),
 }
 
 impl AdminRequest {
@@ -62,6 +64,7 @@ impl AdminRequest {
                 RangeRequest::Restore(Arc::new(Restore::Advance(position, next))).into()
             }
             AdminGoal::Resumed(at) => RangeRequest::Resume(position, at).into(),
+            AdminGoal::Fence(next) => RangeRequest::Fence(position.into(), next).into(),
         };
         (caller, request)
     }
@@ -128,6 +131,7 @@ impl Planner<'_> {
                 self.advance(*next, Command::Finish(*next, gaps.clone()))
             }
             AdminGoal::Resumed(at) => self.resume(*at),
+            AdminGoal::Fence(next) => self.fence(*next),
         }
     }
 
@@ -168,6 +172,19 @@ impl Planner<'_> {
         } else {
             log(Command::Resume(at))
         }
+    }
+
+    /// The tenure that had no fence is closed by the time of the answer, so `high` covers all that it did.
+    fn fence(&self, next: Option<Fence>) -> NextStep {
+        let RangeState { contents, descriptor, high, .. } = self.state;
+        if descriptor.is_unverified() {
+            return invalid("the recovery has yet to be verified");
+        }
+        if let Some(next) = next.filter(|next| contents.takes(*next)) {
+            return log(Command::Fence(next));
+        }
+        let end = Box::new(descriptor.span.end.clone());
+        NextStep::Answer(Box::new(Response::Fence { fence: contents.fence(), high: *high, end }))
     }
 
     fn advance(&self, next: Contents, command: Command) -> NextStep {

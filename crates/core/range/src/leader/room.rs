@@ -8,10 +8,10 @@
 //! Nothing here bears on safety. To Raft, an excused member is one whose appends are lost.
 
 use smallvec::SmallVec;
-use tally_types::{Fullness, Intake, NodeId, RangeId, testhooks::reached};
+use tally_types::{Fence, Fullness, Intake, NodeId, RangeId, testhooks::reached};
 
 use super::{Leader, LeaderContext, MAX_CAUGHT_UP_LAG, Phase};
-use crate::timing::HEARTBEAT_INTERVAL;
+use crate::{RangeState, timing::HEARTBEAT_INTERVAL};
 
 /// A full member can catch up from a log of this size, however many entries it lacks.
 const SMALL_LOG_BYTES: u64 = 1 << 20;
@@ -48,6 +48,11 @@ struct Circumstances<'a> {
 impl RoomVerdict {
     pub fn excuses(&self, member: NodeId) -> bool {
         self.excused.contains(&member)
+    }
+
+    /// What the range's tenure takes, which is nothing behind a fence.
+    pub fn intake_of(&self, state: &RangeState) -> Intake {
+        state.contents.fence().and_then(Fence::refusal).map_or(self.intake, Intake::Fenced)
     }
 
     /// `members` includes the leader.
@@ -95,7 +100,7 @@ impl Leader {
         if verdict.intake != self.room.intake {
             self.take_back(ctx);
             if let Phase::Serving(_, running) = &mut self.phase {
-                running.get().set_intake(verdict.intake);
+                running.get().set_intake(verdict.intake_of(ctx.state));
             }
         }
         self.room = verdict;

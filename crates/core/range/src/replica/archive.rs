@@ -16,7 +16,8 @@ impl Replica {
         let (state, safe) = (&self.state, self.safe.reached());
         let (tenure, _) = self.tenure()?;
         // A restore writes into the past of the other kinds of range.
-        let is_final = matches!(state.contents, Contents::Written | Contents::Restored { .. });
+        let is_final =
+            matches!(state.contents.unfenced(), Contents::Written | Contents::Restored { .. });
         let is_waiting = self.leader.as_ref()?.last_archive_step > state.applied.index;
         if !is_final
             || is_waiting
@@ -37,7 +38,8 @@ impl Replica {
         let (state, (tenure, _)) = (&self.state, self.tenure()?);
         let pieces = state.archive.frontier.pieces(&state.descriptor.span);
         let after = pieces.into_iter().map(|(_, time)| time).min()?.max(state.beginning());
-        let has_history = matches!(state.contents, Contents::Written | Contents::Restored { .. });
+        let has_history =
+            matches!(state.contents.unfenced(), Contents::Written | Contents::Restored { .. });
         (has_history && tenure.range != RangeId::DIRECTORY && after < state.high).then_some(after)
     }
 

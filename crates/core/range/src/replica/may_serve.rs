@@ -1,7 +1,7 @@
 //! The one answer to "may this range serve?", for single calls and for lists alike.
 
 use tally_txn::Caller;
-use tally_types::{Overload, RangeId, Rejection, Request, testhooks::reached};
+use tally_types::{DataRequest, Fenced, Overload, RangeId, Rejection, Request, testhooks::reached};
 
 use super::Replica;
 use crate::{Host, leader::Leader};
@@ -63,6 +63,19 @@ impl Replica {
             return reject(Rejection::Overloaded(Overload::RangeLog));
         }
         Ok(())
+    }
+
+    /// Whether the replica may take a client's `request` at all. A seal is for good, so even a follower knows.
+    #[inline]
+    pub fn may_take(&self, request: &DataRequest, host: &mut Host) -> Result<(), Hindrance> {
+        self.may_serve(Work::Client, host)?;
+        match self.state.contents.sealed_at() {
+            sealed_at @ Some(at) if !request.passes_seal(at) => {
+                reached("refused behind a seal");
+                Err(Hindrance::Rejected(Rejection::Fenced(Fenced { sealed_at })))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Answers a call that [may not be served](Self::may_serve), or has it wait for a leaseholder.

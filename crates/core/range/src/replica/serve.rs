@@ -136,6 +136,9 @@ impl Replica {
             RangeRequest::Resume(position, at) => {
                 return self.admin_request(caller, position, AdminGoal::Resumed(at), host);
             }
+            RangeRequest::Fence(position, next) => {
+                return self.admin_request(caller, *position, AdminGoal::Fence(next), host);
+            }
             RangeRequest::Restore(_) if is_confined => {
                 reached("write refused in one region");
                 Err(Rejection::Unavailable)

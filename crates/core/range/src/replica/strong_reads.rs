@@ -37,8 +37,8 @@ impl Replica {
     /// As [`Self::serve_data`] for each of `reads`, which must all be of this range. Takes them and
     /// returns true, unless they might have to be refused or sent elsewhere. It leaves no events.
     pub fn try_strong_reads(&mut self, reads: &mut Vec<StrongRead>, host: &mut Host) -> bool {
-        let may_serve =
-            [Work::Client, Work::Read].iter().all(|it| self.may_serve(*it, host).is_ok());
+        let may_serve = self.state.contents.sealed_at().is_none()
+            && [Work::Client, Work::Read].iter().all(|it| self.may_serve(*it, host).is_ok());
         let Some(leader) = self.leader.as_mut().filter(|_| may_serve) else { return false };
         if leader.read_index.held() + reads.len() > MAX_QUEUED {
             return false;

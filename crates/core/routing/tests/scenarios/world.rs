@@ -289,6 +289,7 @@ impl World {
                     size: None,
                     load: None,
                     is_shut: false,
+                    fence: None,
                 }])
             }
             Request::Protocol(ProtocolRequest::Prepare { attempt, .. }) => {

@@ -126,7 +126,7 @@ impl Writer {
         }
     }
 
-    /// Whether the range's disks have room for its write. An attempt that began here goes on.
+    /// Whether the range takes its write. An attempt that began here goes on.
     #[inline]
     pub(super) fn fits(&self, intake: Intake) -> bool {
         intake == Intake::All

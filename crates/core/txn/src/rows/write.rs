@@ -141,8 +141,8 @@ impl Rows {
         };
         match (judgement, writer.transaction()) {
             (Judgement::Admit, _) if !writer.fits(out.intake) => {
-                reached("write refused for full disks");
-                writer.reject(Rejection::Overloaded(Overload::DiskFull), out);
+                reached("write not taken in");
+                writer.reject(out.intake.refusal(), out);
             }
             (Judgement::Admit, Some((id, attempt))) if may_pass(attempt) => {
                 // The write may be spending a reservation that has lapsed. Raise the floor past the

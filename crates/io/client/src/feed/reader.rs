@@ -21,7 +21,7 @@ use tally_ledger::{
     feed::{AccountEntry, CatchUp, Item, Page, Pager, Streams, Ticket},
 };
 use tally_types::{
-    DataRequest, Failure, Follow, Request, Response, ScanKind, Scanned, Span, Timestamp,
+    DataRequest, Failure, Fenced, Follow, Request, Response, ScanKind, Scanned, Span, Timestamp,
 };
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -121,9 +121,31 @@ impl<C: Detach> Reader<C> {
         })
     }
 
-    /// Whether the pager passes `is_done`, and is beyond any moment that may be in the future.
+    /// Takes the news that the books end at `end`, and starts again from the last page. Returns whether it was news.
+    pub fn learn_end(&mut self, end: Timestamp) -> bool {
+        let (is_news, after) = (end < self.streams.end(), self.pager.after());
+        if is_news {
+            let streams = Streams::ending_at(self.span.clone(), after, end);
+            *self = Self { streams, ..Self::new(self.span.clone(), self.scope, after, self.named) };
+        }
+        is_news
+    }
+
+    /// Fails if the books have ended, and the pages have had all of them.
+    pub fn refuse_past_end(&self) -> Result<(), Error> {
+        let end = self.streams.end();
+        if end <= self.pager.after() && end < Timestamp::MAX {
+            return Err(Error::Fenced(Fenced { sealed_at: Some(end) }));
+        }
+        Ok(())
+    }
+
+    /// Whether the pager passes `is_done`, and is beyond any moment that may be in the future. Or else whether it has
+    /// reached the end of the books.
     pub fn has_read(&self, is_done: impl Fn(&Pager) -> bool) -> bool {
-        self.named != Some(self.pager.resolved()) && is_done(&self.pager)
+        let resolved = self.pager.resolved();
+        (self.named != Some(resolved) && is_done(&self.pager))
+            || (self.streams.end() <= resolved && resolved < Timestamp::MAX)
     }
 
     /// Reads until [`Self::has_read`], which it tests whenever it is polled, and until no scan would be wasted.

@@ -25,7 +25,14 @@ pub fn route(id: u64, generation: u64, start: Position, end: Position, leader: u
 }
 
 pub fn status(route: Route) -> RangeStatus {
-    RangeStatus { route, lease_expires: Timestamp::MAX, size: None, load: None, is_shut: false }
+    RangeStatus {
+        route,
+        lease_expires: Timestamp::MAX,
+        size: None,
+        load: None,
+        is_shut: false,
+        fence: None,
+    }
 }
 
 /// What all the nodes know.

@@ -20,7 +20,9 @@ use tally_ledger::{
     actions::{Actor, LoggedAction, Operation},
 };
 use tally_security::{Permission, Role};
-use tally_types::{Authority, DataRequest, Denial, Failure, Refusal, Request, Response};
+use tally_types::{
+    Authority, DataRequest, Denial, Failure, Fence, Refusal, Request, Response, stable_hash,
+};
 use tokio::sync::Mutex;
 
 use super::{Grant, Holder};
@@ -152,6 +154,7 @@ impl Caller {
             (Operation::Restore(_) | Operation::CallOffRestore, _) => {
                 self.log_step(operation, gateway).await
             }
+            (&Operation::Fence(fence), _) => self.log_fence(fence, gateway).await,
             _ if is_repeat && self.is_latest(&operation, ORDER_AGE, gateway).await => Ok(()),
             _ => self.write(&operation, rand::random(), gateway).await,
         }
@@ -168,6 +171,16 @@ impl Caller {
             self.write(&operation, rand::random(), gateway).await?;
         }
         *logged = Some((operation, Instant::now()));
+        Ok(())
+    }
+
+    /// Logs a step of a fence. Each range is asked for it, through any node, and all those calls have one row.
+    async fn log_fence(&self, fence: Fence, gateway: &Client) -> Result<(), Failure> {
+        let (operation, mut logged) = (Operation::Fence(fence), self.logged_step.lock().await);
+        if logged.as_ref().is_none_or(|(it, _)| *it != operation) {
+            self.write(&operation, stable_hash(&format!("{fence:?}")), gateway).await?;
+            *logged = Some((operation, Instant::now()));
+        }
         Ok(())
     }
 
@@ -219,7 +232,12 @@ pub(super) async fn write_entry(
                     return Ok(());
                 }
             }
-            Err(failure @ (Failure::Overloaded | Failure::DiskFull | Failure::ClockUncertain)) => {
+            Err(
+                failure @ (Failure::Overloaded
+                | Failure::DiskFull
+                | Failure::ClockUncertain
+                | Failure::Fenced(_)),
+            ) => {
                 return Err(failure);
             }
             // The row may have been written, but the operation has not been begun.

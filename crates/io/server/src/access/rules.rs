@@ -206,7 +206,9 @@ pub fn of_request(request: &Request) -> Permission {
             RangeRequest::Describe(_) | RangeRequest::Clock(_) | RangeRequest::Beginning(_),
         ) => Observe,
         Request::Range(RangeRequest::Backup(_) | RangeRequest::Archived(_)) => Audit,
-        Request::Range(RangeRequest::Restore(_) | RangeRequest::Resume(..)) => Administer,
+        Request::Range(
+            RangeRequest::Restore(_) | RangeRequest::Resume(..) | RangeRequest::Fence(..),
+        ) => Administer,
         Request::Follow(_) => Read,
         Request::Salvage(read) => of_request(&Request::Data((**read).clone())),
         Request::Directory(request) => match **request {

@@ -103,6 +103,7 @@ impl From<Error> for Problem {
         let (status, field) = match &error {
             Error::Invalid(invalid) => (StatusCode::BAD_REQUEST, Some(invalid.field.clone())),
             Error::HistoryChanged(doubt) => (StatusCode::GONE, Some(doubt.field.clone())),
+            Error::Fenced(_) => (StatusCode::GONE, None),
             Error::IdConflict(_) => (StatusCode::CONFLICT, None),
             Error::Denied(Denial::Unauthenticated) => (StatusCode::UNAUTHORIZED, None),
             Error::Denied(Denial::Forbidden) => (StatusCode::FORBIDDEN, None),

@@ -183,12 +183,11 @@ fn operator_task(request: &tally_types::Request) -> Option<&'static str> {
         Range(RangeRequest::Restore(step)) => Some(match **step {
             Restore::Advance(_, Contents::Blank) => "asks whether the cluster can be restored into",
             Restore::Advance(_, Contents::Written) => "calls a restore off",
-            Restore::Advance(_, Contents::Loading { .. } | Contents::Restored { .. })
-            | Restore::Load(..)
-            | Restore::Finish(..) => "restores a backup",
+            Restore::Advance(..) | Restore::Load(..) | Restore::Finish(..) => "restores a backup",
         }),
         Range(RangeRequest::Resume(..)) => Some("opens a recovered cluster"),
-        Salvage(_) => Some("reads a cluster that has yet to be verified"),
+        Range(RangeRequest::Fence(..)) => Some("sees to the fence of a final backup"),
+        Salvage(_) => Some("reads a cluster that has yet to be verified, or is fenced"),
         Follow(it) => it.is_salvage.then_some("follows a cluster that has yet to be verified"),
         // To compare replicas, or a backup with the cluster.
         Data(DataRequest::Scan { kind: ScanKind::Checksum, .. }) => Some("computes checksums"),

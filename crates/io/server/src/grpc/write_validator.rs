@@ -127,7 +127,7 @@ impl WriteValidator {
     async fn check_step(&self, contents: Contents) -> Result<(), Rejection> {
         let backup_of = |contents: Contents| match contents {
             Contents::Loading { backup, .. } | Contents::Restored { backup, .. } => Some(backup),
-            Contents::Blank | Contents::Written => None,
+            Contents::Blank | Contents::Written | Contents::Fenced { .. } => None,
         };
         let Some(backup) = backup_of(contents) else { return Ok(()) };
         let refuse = |why: &str| Err(Rejection::Invalid(format!("restore: {why}")));
@@ -161,7 +161,10 @@ impl WriteValidator {
         }
         let mut calendar = Arc::default();
         if premises.iter().any(Premise::needs_calendar) {
-            calendar = self.gateway.settled_calendar().await.or(Err(Rejection::Unavailable))?;
+            calendar = self.gateway.settled_calendar().await.map_err(|error| match error {
+                Error::Fenced(fenced) => Rejection::Fenced(fenced),
+                _ => Rejection::Unavailable,
+            })?;
         }
         let calendar = &calendar;
         let checks = premises.iter().map(|premise| async move {
@@ -192,6 +195,7 @@ fn rejection(failure: Failure) -> Rejection {
         Failure::Denied(denial) => Rejection::Denied(denial),
         Failure::Archive(fault) => Rejection::Archive(fault),
         Failure::Importing => Rejection::Importing,
+        Failure::Fenced(fenced) => Rejection::Fenced(fenced),
         _ => Rejection::Unavailable,
     }
 }

@@ -24,6 +24,8 @@ public final class TallyException extends RuntimeException {
     ID_CONFLICT,
     /** The cluster was replaced, restored or recovered since the caller saw it. */
     HISTORY_CHANGED,
+    /** A final backup has handed the books to another cluster. Send the request there. */
+    FENCED,
     UNAUTHENTICATED,
     FORBIDDEN,
     /** The client has been closed. */
