@@ -195,7 +195,7 @@ async fn verify(client: &Client, transactions: bool, output: Output) -> anyhow::
             checksums[node.to_string()] = shown.into();
         }
         let detail =
-            if comparison.agree() { format!("{} alike", lines.len()) } else { lines.join("\n") };
+            if comparison.agree() { format!("{} alike", lines.len()) } else { lines.join(", ") };
         rows.add_row([comparison.range.to_string(), verdict.into(), detail]);
         ranges.push(json!({ "id": comparison.range, "verdict": verdict, "checksums": checksums }));
     }
