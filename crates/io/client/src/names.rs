@@ -1,12 +1,12 @@
 //! Finding accounts by their names.
 
-use std::ops::RangeInclusive;
+use std::{ops::RangeInclusive, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use quick_cache::{Weighter, sync::Cache};
 use tally_ledger::{
-    Account, AccountId, AccountName, AsOf, Error, MAX_PAGE, NameEntry, OpeningTerms, Tenant, keys,
-    metadata_from_response,
+    Account, AccountId, AccountName, AsOf, Currency, Error, MAX_PAGE, NameEntry, OpeningTerms,
+    Tenant, keys, metadata_from_response,
 };
 use tally_types::{
     DataRequest, Fenced, Head, Key, Position, Response, ScanKind, Scanned, Span, Timestamp, When,
@@ -15,20 +15,23 @@ use tally_types::{
 use crate::{Client, Cluster, Via, cluster::WINDOW, moments::Moment, statements::check_limit};
 
 /// About what a name takes in a [`NameCache`], besides its text.
-const BYTES_PER_NAME: u64 = 80;
+const BYTES_PER_NAME: u64 = 96;
 
 /// The names that a pool of clients has lately seen.
 ///
-/// Nothing invalidates an entry. A name never changes, and one that was not found is not kept. A restore
+/// Nothing invalidates an entry. A name and a currency never change, and a name that was not found is not kept. A restore
 /// or a recovery could take a name back, but it makes another cluster, which a pool refuses to talk to.
 #[derive(Debug)]
-pub struct NameCache(Cache<Key, AccountId, BySize>);
+pub struct NameCache(Cache<Key, Named, BySize>);
+
+/// An account, and its currency if a leg has needed that.
+type Named = (AccountId, Option<Currency>);
 
 #[derive(Clone, Debug)]
 struct BySize;
 
-impl Weighter<Key, AccountId> for BySize {
-    fn weight(&self, key: &Key, _: &AccountId) -> u64 {
+impl Weighter<Key, Named> for BySize {
+    fn weight(&self, key: &Key, _: &Named) -> u64 {
         BYTES_PER_NAME + key.len() as u64
     }
 }
@@ -66,7 +69,7 @@ impl<C: Cluster> Client<C> {
             head => NameEntry::account_in(&head?)?,
         };
         if let Some((cache, account)) = self.cluster.names().zip(found) {
-            cache.0.insert(key, account);
+            cache.0.insert(key, (account, None));
         }
         Ok(found)
     }
@@ -100,14 +103,56 @@ impl<C: Cluster> Client<C> {
         lookups.buffered(WINDOW).try_collect().await
     }
 
+    /// The same, each with its currency.
+    pub async fn accounts_and_currencies(
+        &self,
+        names: &[AccountName],
+    ) -> Result<Vec<Option<(AccountId, Currency)>>, Error> {
+        let lookups = stream::iter(0..names.len()).map(|i| self.account_and_currency(&names[i]));
+        lookups.buffered(WINDOW).try_collect().await
+    }
+
+    async fn account_and_currency(
+        &self,
+        name: &AccountName,
+    ) -> Result<Option<(AccountId, Currency)>, Error> {
+        if let known @ Some(_) = self.cached_account_and_currency(name.as_str()) {
+            return Ok(known);
+        }
+        let Some(id) = self.account_named(name).await? else { return Ok(None) };
+        let read =
+            async |when| Account::from_response(id, self.call(Account::request(id, when)).await?);
+        // Any moment will do at which the account was open, and a stale read waits for no intent.
+        let account = match read(When::Within(Duration::MAX)).await {
+            Ok(AsOf { value: None, .. }) => read(When::Now).await,
+            Err(Error::Fenced(Fenced { sealed_at: Some(end) })) => read(When::At(end)).await,
+            stale => stale,
+        };
+        let Some(Account { currency, .. }) = account?.value else { return Ok(None) };
+        if let Some(cache) = self.cluster.names() {
+            cache.0.insert(keys::name(name.as_str(), self.namespace()), (id, Some(currency)));
+        }
+        Ok(Some((id, currency)))
+    }
+
     /// The account that has this name, if that is known without asking.
     pub fn cached_account(&self, name: &str) -> Option<AccountId> {
+        Some(self.cached(name)?.0)
+    }
+
+    /// The same, with its currency.
+    pub fn cached_account_and_currency(&self, name: &str) -> Option<(AccountId, Currency)> {
+        let (account, currency) = self.cached(name)?;
+        Some((account, currency?))
+    }
+
+    fn cached(&self, name: &str) -> Option<Named> {
         // Such text is no name, and its key could be that of a name in another namespace.
         if name.contains('\0') {
             return None;
         }
         let cached = self.cluster.names()?.0.get(&keys::name(name, self.namespace()));
-        cached.filter(|account| self.reaches(*account))
+        cached.filter(|(account, _)| self.reaches(*account))
     }
 
     /// The name of an account that is known to exist.

@@ -52,7 +52,7 @@ pub struct Settings {
     pub max_untaken_bytes: usize,
     /// Called for each request that fails for either reason, so that it can be counted.
     pub on_overload: fn(),
-    /// The most memory for accounts' names. Each takes 80 bytes more than its text.
+    /// The most memory for accounts' names. Each takes 96 bytes more than its text.
     pub max_name_bytes: usize,
     /// For a secure cluster.
     // TLS gains encryption, and lets a token be sent. It is off because a cluster has none until it

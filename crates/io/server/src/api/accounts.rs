@@ -2,7 +2,8 @@
 
 use futures::future::try_join;
 use tally_client::{
-    self as client, AccountId, AccountName, AccountSpec, Client, Error, Invalid, Timestamp, When,
+    self as client, AccountId, AccountName, AccountSpec, Client, Currency, Error, Invalid,
+    Timestamp, When,
 };
 use tally_ledger::MAX_LEGS;
 use tally_types::limits::transaction_weight;
@@ -117,14 +118,22 @@ pub(super) async fn open(client: &Client<OnBehalf>, account: NewAccount) -> Resu
 pub(super) fn resolve_cached(client: &Client, legs: &mut [Leg]) -> bool {
     legs.iter_mut().all(|leg| {
         let name = leg.name.as_deref().filter(|_| leg.account == 0);
-        if let Some(AccountId(account)) = name.and_then(|name| client.cached_account(name)) {
+        if let Some((AccountId(account), currency)) =
+            name.and_then(|it| client.cached_account_and_currency(it))
+            && is_in(leg, currency)
+        {
             (leg.account, leg.name) = (account, None);
         }
         leg.name.is_none()
     })
 }
 
-/// Puts numbers in place of all names.
+#[inline]
+fn is_in(leg: &Leg, currency: Currency) -> bool {
+    leg.currency.as_deref().unwrap_or(Currency::USD.as_str()) == currency.as_str()
+}
+
+/// Puts numbers in place of all names. A leg in another currency than its account is refused, since a decline would use up the id.
 pub(super) async fn resolve(client: &Client, legs: &mut [Leg]) -> std::result::Result<(), Error> {
     if resolve_cached(client, legs) {
         return Ok(());
@@ -147,13 +156,18 @@ async fn look_up(client: &Client, legs: &mut [Leg]) -> std::result::Result<(), E
         names.push(AccountName::try_from(name).map_err(|it| invalid(place, &it.problem))?);
         places.push(place);
     }
-    let found = client.accounts_named(&names).await?;
+    let found = client.accounts_and_currencies(&names).await?;
     for ((place, name), account) in places.into_iter().zip(names).zip(found) {
         let missing = || Invalid {
             is_premature: true,
             ..invalid(place, &format!("no account is named {:?}", name.as_str()))
         };
-        legs[place].account = account.ok_or_else(missing)?.0;
+        let (AccountId(account), currency) = account.ok_or_else(missing)?;
+        if !is_in(&legs[place], currency) {
+            let problem = format!("must be {currency}, the currency of {:?}", name.as_str());
+            return Err(Invalid::new(format!("legs[{place}].currency"), problem).into());
+        }
+        legs[place].account = account;
     }
     Ok(())
 }
