@@ -1,9 +1,10 @@
-"""A final backup has every transfer that its cluster ever acknowledges, and that cluster then neither pays nor tells the present.
+"""A final backup has all that its cluster ever acknowledges, and that cluster then neither pays nor tells the present.
 
-    steps   three secure nodes: an auditor and a bad place are refused, the command is killed at each step, and a fence is called off
-    faults  five nodes are killed, paused, cut off and emptied, and ranges split and merge, from before the fence until after it
+    steps   an auditor and a bad place are refused, a fence is called off, and the command is killed at each step
+    faults  nodes are killed, paused, cut off and emptied, and ranges split and merge, before the fence and after it
 
-Payments and a `backup --follow` run throughout. With --control the last backup is a plain one, and the case holds only if it notices.
+Payments and a `backup --follow` run throughout.
+With --control the last backup is a plain one, and the case holds only if it notices what that lacks.
 """
 
 import json
@@ -185,11 +186,12 @@ with tempfile.TemporaryDirectory() as folder, Lab(*SIZE) as source:
         if CONTROL:
             holds(f"a plain backup lacks {len(lost)} transfers") if lost else broken("the control lost nothing")
         if lost or refused & restored or fed != restored or ending != "fenced" or not refused:
-            faults.append(f"{len(lost)} lost, {len(refused & restored)} refused but kept, {len(fed ^ restored)} amiss in the feed")
+            faults.append(f"{len(lost)} lost, {len(refused & restored)} refused but kept")
+            faults.append(f"the feed differs in {len(fed ^ restored)}, and ended with {ending!r}")
         successor.ok("/v1/transfers", transfer("late", 1, 2, 1), role="app")
         if (rest := drain(successor, cursor))[0] != {"late"}:
             faults.append(f"the source's last cursor does not go on: {rest}")
         must(successor, "backup", "--incremental", "--to", place)
         if source.cli("backup", "--to", place).returncode != 3:
             faults.append("the fenced cluster has hidden its successor's backup")
-conclude(faults, f"all {len(acknowledged)} acknowledged transfers were restored, and none of the {len(refused)} refused")
+conclude(faults, f"all {len(acknowledged)} acknowledged transfers were restored, and none of {len(refused)} refused")

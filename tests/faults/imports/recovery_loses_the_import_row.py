@@ -17,7 +17,8 @@ DECLINED = "/v1/transfers", transfer("declined", 101, 102, 50)
 
 
 def has_payee(lab: Cells) -> bool:
-    return any(change["account"] == "102" for change in lab.ok("/v1/changes?limit=10000", node=min(lab.there))["changes"])
+    page = lab.ok("/v1/changes?limit=10000", node=min(lab.there))
+    return any(change["account"] == "102" for change in page["changes"])
 
 
 with Lab("--nodes", 1, "--zones", 1, "--memory-mib", 512) as old, Cells(256) as new:
