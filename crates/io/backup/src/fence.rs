@@ -8,7 +8,11 @@
 //!
 //! The command keeps nothing. The first range's fence says where to go on.
 
-use tally_client::{Client, Error as ClusterError, FenceStep, Via, with_retries};
+use tally_client::{
+    Client, Error as ClusterError, Via,
+    fence::{self, FenceStep},
+    with_retries,
+};
 use tally_types::{Contents, Fence, FenceStage, Fenced, Timestamp};
 
 use crate::{
@@ -24,7 +28,7 @@ pub async fn final_backup(
     progress: &dyn Progress,
 ) -> Result<Summary> {
     // This needs an admin, so nobody else takes a backup for nothing.
-    let present = with_retries(|| client.fence()).await?;
+    let present = with_retries(|| fence::present(client)).await?;
     let (mut fence, mut series) = (Fence::to_raise(present), None);
     let begin = async || {
         repository.reach().await?;
@@ -38,7 +42,7 @@ pub async fn final_backup(
     if fence.sealed_at().is_none() {
         let copy = async {
             progress.note("raising the fence: the cluster now takes no writes");
-            match with_retries(|| client.advance_fence(fence)).await? {
+            match with_retries(|| fence::advance(client, fence)).await? {
                 FenceStep::Everywhere(high) => {
                     let begun = if let Some(it) = series.take() { it } else { begin().await? };
                     Ok(series.insert(begun).take_above(high).await?.timestamp)
@@ -73,7 +77,7 @@ pub async fn final_backup(
 /// Has the cluster take writes again, after a final backup that did not get as far as sealing its fence.
 /// Returns whether it ever had a fence.
 pub async fn call_off(client: &Client) -> Result<bool> {
-    let fence = with_retries(|| client.call_off_fence()).await?;
+    let fence = with_retries(|| fence::call_off(client)).await?;
     match fence.and_then(Fence::sealed_at) {
         Some(_) => Err(Error::Sealed),
         None => Ok(fence.is_some()),
@@ -101,7 +105,7 @@ async fn seal(
 ) -> Result<(Timestamp, Timestamp)> {
     progress.note("sealing the fence: it can no longer be called off");
     loop {
-        match with_retries(|| client.advance_fence(fence)).await? {
+        match with_retries(|| fence::advance(client, fence)).await? {
             FenceStep::Everywhere(high) => {
                 return Ok((fence.sealed_at().expect("it is a seal"), high));
             }

@@ -24,46 +24,44 @@ impl FenceStep {
     }
 }
 
-impl<C: Cluster> Client<C> {
-    /// The fence of the first range of the books, which takes every step before the others. Only an admin may ask.
-    pub async fn fence(&self) -> Result<Option<Fence>, Error> {
-        Ok(ask(self, Span::of_schemas().start, None).await?.0)
-    }
+/// The fence of the first range of the books, which takes every step before the others. Only an admin may ask.
+pub async fn present(client: &Client<impl Cluster>) -> Result<Option<Fence>, Error> {
+    Ok(ask(client, Span::of_schemas().start, None).await?.0)
+}
 
-    /// Takes the first range on to `next`, and if it gets there, all the others.
-    pub async fn advance_fence(&self, next: Fence) -> Result<FenceStep, Error> {
-        let (first, start) = advance_range(self, Span::of_schemas().start, next).await?;
-        let rest = Span { start, end: Position::last() };
-        if matches!(first, FenceStep::Blocked(_)) || rest.start >= rest.end {
-            return Ok(first);
-        }
-        let advance_piece = async |Span { mut start, end }| {
-            let mut all = first;
-            while start < end {
-                let (step, range_end) = advance_range(self, start, next).await?;
-                (all, start) = (all.and(step), range_end);
-            }
-            Ok::<_, Error>(all)
-        };
-        let steps = stream::iter(self.pieces(rest).await).map(advance_piece);
-        let combine = async |all: FenceStep, step| Ok(all.and(step));
-        steps.buffer_unordered(WINDOW).try_fold(first, combine).await
+/// Takes the first range on to `next`, and if it gets there, all the others.
+pub async fn advance(client: &Client<impl Cluster>, next: Fence) -> Result<FenceStep, Error> {
+    let (first, start) = advance_range(client, Span::of_schemas().start, next).await?;
+    let rest = Span { start, end: Position::last() };
+    if matches!(first, FenceStep::Blocked(_)) || rest.start >= rest.end {
+        return Ok(first);
     }
+    let advance_piece = async |Span { mut start, end }| {
+        let mut all = first;
+        while start < end {
+            let (step, range_end) = advance_range(client, start, next).await?;
+            (all, start) = (all.and(step), range_end);
+        }
+        Ok::<_, Error>(all)
+    };
+    let steps = stream::iter(client.pieces(rest).await).map(advance_piece);
+    let combine = async |all: FenceStep, step| Ok(all.and(step));
+    steps.buffer_unordered(WINDOW).try_fold(first, combine).await
+}
 
-    /// Has every range take writes again, and returns the fence that the cluster then has. That is a sealed one if
-    /// this came too late, and none if there never was one.
-    pub async fn call_off_fence(&self) -> Result<Option<Fence>, Error> {
-        let mut present = self.fence().await?;
-        while let Some(fence) = present.filter(|it| it.sealed_at().is_none()) {
-            let next = fence.at(FenceStage::CalledOff);
-            match self.advance_fence(next).await? {
-                FenceStep::Blocked(Some(later)) if later > next => present = Some(later),
-                // A range that has no fence, and takes none, is shut for a restore.
-                _ => return Ok(Some(next)),
-            }
+/// Has every range take writes again, and returns the fence that the cluster then has. That is a sealed one if
+/// this came too late, and none if there never was one.
+pub async fn call_off(client: &Client<impl Cluster>) -> Result<Option<Fence>, Error> {
+    let mut found = present(client).await?;
+    while let Some(fence) = found.filter(|it| it.sealed_at().is_none()) {
+        let next = fence.at(FenceStage::CalledOff);
+        match advance(client, next).await? {
+            FenceStep::Blocked(Some(later)) if later > next => found = Some(later),
+            // A range that has no fence, and takes none, is shut for a restore.
+            _ => return Ok(Some(next)),
         }
-        Ok(present)
     }
+    Ok(found)
 }
 
 async fn advance_range<C: Cluster>(

@@ -103,56 +103,9 @@ impl<C: Cluster> Client<C> {
         lookups.buffered(WINDOW).try_collect().await
     }
 
-    /// The same, each with its currency.
-    pub async fn accounts_and_currencies(
-        &self,
-        names: &[AccountName],
-    ) -> Result<Vec<Option<(AccountId, Currency)>>, Error> {
-        let lookups = stream::iter(0..names.len()).map(|i| self.account_and_currency(&names[i]));
-        lookups.buffered(WINDOW).try_collect().await
-    }
-
-    async fn account_and_currency(
-        &self,
-        name: &AccountName,
-    ) -> Result<Option<(AccountId, Currency)>, Error> {
-        if let known @ Some(_) = self.cached_account_and_currency(name.as_str()) {
-            return Ok(known);
-        }
-        let Some(id) = self.account_named(name).await? else { return Ok(None) };
-        let read =
-            async |when| Account::from_response(id, self.call(Account::request(id, when)).await?);
-        // Any moment will do at which the account was open, and a stale read waits for no intent.
-        let account = match read(When::Within(Duration::MAX)).await {
-            Ok(AsOf { value: None, .. }) => read(When::Now).await,
-            Err(Error::Fenced(Fenced { sealed_at: Some(end) })) => read(When::At(end)).await,
-            stale => stale,
-        };
-        let Some(Account { currency, .. }) = account?.value else { return Ok(None) };
-        if let Some(cache) = self.cluster.names() {
-            cache.0.insert(keys::name(name.as_str(), self.namespace()), (id, Some(currency)));
-        }
-        Ok(Some((id, currency)))
-    }
-
     /// The account that has this name, if that is known without asking.
     pub fn cached_account(&self, name: &str) -> Option<AccountId> {
-        Some(self.cached(name)?.0)
-    }
-
-    /// The same, with its currency.
-    pub fn cached_account_and_currency(&self, name: &str) -> Option<(AccountId, Currency)> {
-        let (account, currency) = self.cached(name)?;
-        Some((account, currency?))
-    }
-
-    fn cached(&self, name: &str) -> Option<Named> {
-        // Such text is no name, and its key could be that of a name in another namespace.
-        if name.contains('\0') {
-            return None;
-        }
-        let cached = self.cluster.names()?.0.get(&keys::name(name, self.namespace()));
-        cached.filter(|(account, _)| self.reaches(*account))
+        Some(cached(self, name)?.0)
     }
 
     /// The name of an account that is known to exist.
@@ -253,6 +206,56 @@ impl<C: Cluster> Client<C> {
         }
         Ok(all)
     }
+}
+
+/// As [`Client::accounts_named`], each with its currency.
+pub async fn accounts_and_currencies(
+    client: &Client<impl Cluster>,
+    names: &[AccountName],
+) -> Result<Vec<Option<(AccountId, Currency)>>, Error> {
+    let lookups = stream::iter(0..names.len()).map(|i| account_and_currency(client, &names[i]));
+    lookups.buffered(WINDOW).try_collect().await
+}
+
+async fn account_and_currency(
+    client: &Client<impl Cluster>,
+    name: &AccountName,
+) -> Result<Option<(AccountId, Currency)>, Error> {
+    if let known @ Some(_) = cached_account_and_currency(client, name.as_str()) {
+        return Ok(known);
+    }
+    let Some(id) = client.account_named(name).await? else { return Ok(None) };
+    let read =
+        async |when| Account::from_response(id, client.call(Account::request(id, when)).await?);
+    // Any moment will do at which the account was open, and a stale read waits for no intent.
+    let account = match read(When::Within(Duration::MAX)).await {
+        Ok(AsOf { value: None, .. }) => read(When::Now).await,
+        Err(Error::Fenced(Fenced { sealed_at: Some(end) })) => read(When::At(end)).await,
+        stale => stale,
+    };
+    let Some(Account { currency, .. }) = account?.value else { return Ok(None) };
+    if let Some(cache) = client.cluster.names() {
+        cache.0.insert(keys::name(name.as_str(), client.namespace()), (id, Some(currency)));
+    }
+    Ok(Some((id, currency)))
+}
+
+/// As [`Client::cached_account`], with its currency.
+pub fn cached_account_and_currency(
+    client: &Client<impl Cluster>,
+    name: &str,
+) -> Option<(AccountId, Currency)> {
+    let (account, currency) = cached(client, name)?;
+    Some((account, currency?))
+}
+
+fn cached(client: &Client<impl Cluster>, name: &str) -> Option<Named> {
+    // Such text is no name, and its key could be that of a name in another namespace.
+    if name.contains('\0') {
+        return None;
+    }
+    let cached = client.cluster.names()?.0.get(&keys::name(name, client.namespace()));
+    cached.filter(|(account, _)| client.reaches(*account))
 }
 
 pub(crate) async fn opening_terms<C: Cluster>(

@@ -7,8 +7,10 @@ use futures::{
     future::{RemoteHandle, join_all},
 };
 use tally_client::{
-    Account, AccountId, Client, Cluster, Error, FenceStep, Leg, NewAccount, Start, Transfer,
-    TransferId, Verification, Via, When, feed::ALL_ACCOUNTS,
+    Account, AccountId, Client, Cluster, Error, Leg, NewAccount, Start, Transfer, TransferId,
+    Verification, Via, When,
+    feed::ALL_ACCOUNTS,
+    fence::{self, FenceStep},
 };
 use tally_ledger::keys;
 use tally_sim::{BANK, Layout, Paid, Rng, Scene, SimClient, ms};
@@ -75,11 +77,11 @@ async fn layer(client: &Client<SimClient>, floor: Timestamp) -> Result<Layer, Er
 
 /// One run of the steps of `backup --final`. Returns the layer that the seal rests on.
 async fn run_steps(client: &Client<SimClient>) -> Result<Layer, Error> {
-    let fence = Fence::to_raise(client.fence().await?);
+    let fence = Fence::to_raise(fence::present(client).await?);
     let (seal, taken) = match fence.sealed_at() {
         Some(_) => (fence, None),
         None => {
-            let FenceStep::Everywhere(high) = client.advance_fence(fence).await? else {
+            let FenceStep::Everywhere(high) = fence::advance(client, fence).await? else {
                 return Err(Error::Unavailable);
             };
             let taken = layer(client, high).await?;
@@ -87,7 +89,7 @@ async fn run_steps(client: &Client<SimClient>) -> Result<Layer, Error> {
             (fence.at(FenceStage::Sealed(taken.at)), Some(taken))
         }
     };
-    let FenceStep::Everywhere(_) = client.advance_fence(seal).await? else {
+    let FenceStep::Everywhere(_) = fence::advance(client, seal).await? else {
         return Err(Error::Unavailable);
     };
     let at = seal.sealed_at().expect("it is a seal");
@@ -121,11 +123,11 @@ fn fence(scene: &mut Scene) -> Layer {
 }
 
 fn advance(scene: &mut Scene, next: Fence) -> FenceStep {
-    attempt(scene, async move |client| client.advance_fence(next).await).unwrap()
+    attempt(scene, async move |client| fence::advance(&client, next).await).unwrap()
 }
 
 fn call_off(scene: &mut Scene) -> Option<Fence> {
-    attempt(scene, async |client| client.call_off_fence().await).unwrap()
+    attempt(scene, async |client| fence::call_off(&client).await).unwrap()
 }
 
 /// Every range refuses new writes and reads of the present, and has committed just what the layer has.
@@ -281,7 +283,7 @@ fn of_a_seal_and_a_call_off_that_race_one_has_every_range() {
         let (seal, client) = (RAISED.at(FenceStage::Sealed(taken.at)), scene.client.raw.clone());
         let sealing = scene.client.runtime().spawn(async move {
             client.cluster().sleep(ms(4 * lead)).await;
-            client.advance_fence(seal).await
+            fence::advance(&client, seal).await
         });
         let is_sealed = call_off(&mut scene) == Some(seal);
         assert_eq!(matches!(scene.finish(sealing), Ok(FenceStep::Everywhere(_))), is_sealed);

@@ -119,7 +119,7 @@ pub(super) fn resolve_cached(client: &Client, legs: &mut [Leg]) -> bool {
     legs.iter_mut().all(|leg| {
         let name = leg.name.as_deref().filter(|_| leg.account == 0);
         if let Some((AccountId(account), currency)) =
-            name.and_then(|it| client.cached_account_and_currency(it))
+            name.and_then(|it| client::cached_account_and_currency(client, it))
             && is_in(leg, currency)
         {
             (leg.account, leg.name) = (account, None);
@@ -156,7 +156,7 @@ async fn look_up(client: &Client, legs: &mut [Leg]) -> std::result::Result<(), E
         names.push(AccountName::try_from(name).map_err(|it| invalid(place, &it.problem))?);
         places.push(place);
     }
-    let found = client.accounts_and_currencies(&names).await?;
+    let found = client::accounts_and_currencies(client, &names).await?;
     for ((place, name), account) in places.into_iter().zip(names).zip(found) {
         let missing = || Invalid {
             is_premature: true,
