@@ -57,4 +57,23 @@ with Lab(*SMALL) as original, Lab(*SMALL) as restored, Lab(*SMALL) as imported:
         eventually(lambda: copy.has("lost"), f"an import's changes never arrived: {waiting.said()}")
         waiting.says("is new")
     copy.check(changes(imported), "after an import")
+
+with Lab(*SMALL) as source, Lab(*SMALL) as successor:
+    sink, lines, place = Receiver(), Receiver(), f"{source.dir}/backup"
+    source.open([1, 2], allow_negative=True)
+    with Feeder(source, sink.url, "hook") as behind, Feeder(source, lines.url, "lines", "--entries") as following:
+        behind.says("is new")
+        following.says("is new")
+        sink.answer = lambda _: 503
+        source.ok("/v1/transfers", transfer("final", 1, 2, 1))
+        wanted, entries = changes(source), changes(source, "--entries")
+        must(source, "backup", "--final", "--to", place)
+        behind.says("is not saved: a final backup")
+        sink.answer = lambda _: 200
+        for feeder in [behind, following]:
+            feeder.ends(3, "fenced this cluster for good")
+    sink.check(wanted, "up to a fence")
+    lines.check(entries, "entries up to a fence")
+    must(successor, "restore", "--from", place)
+    follow_advice(successor, sink, "moved")
 holds("names go through a restore and a recovery only with the operator's word, and not through an export")

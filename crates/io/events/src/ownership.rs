@@ -7,7 +7,8 @@ use std::{
 };
 
 use tally_client::{
-    Client, Cursor, Invalid, Listing, Lost, NamedCursor, Start, Timestamp, until_answered,
+    Client, Cursor, Error::Fenced, Invalid, Listing, Lost, NamedCursor, Start, Timestamp,
+    until_answered,
 };
 use tally_ledger::named_cursor::{CursorName, SavedCursor, Subscription};
 
@@ -49,7 +50,17 @@ pub(crate) async fn take(
         };
         let new = SavedCursor { subscription: subscription.clone(), owner, cursor };
         let taking = async || client.take_cursor(name, old.as_ref(), &new).await;
-        if let Some(own) = until_answered(taking).await? {
+        let taken = match until_answered(taking).await {
+            Err(Fenced(fenced)) if fenced.sealed_at.is_none() => {
+                tracing::warn!(
+                    "{name} cannot be taken unless the fence is called off; trying again"
+                );
+                tokio::time::sleep(SAVE_INTERVAL).await;
+                None
+            }
+            taken => taken?,
+        };
+        if let Some(own) = taken {
             let origin = if old.is_some() { "goes on from its saved cursor" } else { "is new" };
             tracing::info!("{name} {origin}, with {subscription} after {}", cursor.moment());
             return Ok(Some(own));
@@ -120,7 +131,10 @@ pub(crate) async fn keep_saved(
             false => client.check_cursor(own).await,
         };
         match outcome {
-            Err(error) if error.is_passing() => tracing::warn!("the cursor is not saved: {error}"),
+            // A fence may be called off. If it is not, the feed ends, once it has given all that it has.
+            Err(error) if error.is_passing() || matches!(error, Fenced(_)) => {
+                tracing::warn!("the cursor is not saved: {error}");
+            }
             outcome => outcome??,
         }
     }
