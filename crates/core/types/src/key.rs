@@ -118,7 +118,9 @@ pub fn count_through<T>(
     if ranks.get(below) != Some(&wanted) {
         return below;
     }
-    below + items[below..].partition_point(|item| position(item).cmp_to(key, at).is_le())
+    // Every search for a range's own start gets here, and each item that is compared is a cache miss.
+    let tied = &items[below..][..ranks[below..].partition_point(|rank| *rank == wanted)];
+    below + tied.partition_point(|item| position(item).cmp_to(key, at).is_le())
 }
 
 /// The positions from `start` up to, but not including, `end`.
@@ -189,6 +191,37 @@ fn positions_are_counted_exactly_however_many_bytes_their_keys_share() {
         for wanted in &all {
             let count = count_through(&items, &ranks, |it| it, &wanted.key, wanted.at);
             assert_eq!(count, items.iter().filter(|it| *it <= wanted).count(), "{wanted:?}");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn a_search_looks_only_at_the_items_whose_rank_ties() {
+        // Each three share their first sixteen bytes.
+        let key =
+            |index: u16| Key::concat(&[&[7; 14], &(index / 3).to_be_bytes(), &[(index % 3) as u8]]);
+        let items = Vec::from_iter((0..3000).map(|index| Position::of(key(index))));
+        let ranks = Vec::from_iter(items.iter().map(|item| item.key.rank()));
+        for (index, wanted) in items.iter().enumerate() {
+            let looks = Cell::new(0);
+            let count = count_through(
+                &items,
+                &ranks,
+                |item| {
+                    looks.set(looks.get() + 1);
+                    item
+                },
+                &wanted.key,
+                wanted.at,
+            );
+            assert_eq!(count, index + 1);
+            assert!(looks.get() <= 3, "{} looks for item {index}", looks.get());
         }
     }
 }
