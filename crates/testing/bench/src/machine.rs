@@ -130,7 +130,8 @@ impl LoadThread {
         let schedule = schedule.take_while(move |(due, _)| ended.get().is_none_or(|end| due < end));
         let log = Arc::new(Mutex::new(log));
         let (funded, tick, timeout) = (machine.funded, args.tick, args.timeout);
-        let worker = Worker { clients, gateways, funded, log, origin, tick, timeout };
+        let surge_end = (args.surge > 1).then(|| args.warmup());
+        let worker = Worker { clients, gateways, funded, log, origin, tick, timeout, surge_end };
         thread::Builder::new().name("load".into()).spawn(move || {
             runtime.block_on(async {
                 worker.offer(schedule).await?;

@@ -31,6 +31,8 @@ const BURST: usize = 2048;
 /// How many refused transfers are looked up afterwards. Any other shows in the final balances.
 const REFUSALS_KEPT: usize = 2000;
 const PARALLEL_SETTLING: usize = 2048;
+/// What a thread has yet to send of a surge this long after its end stays unsent, or the surge would go on.
+const MAX_SURGE_OVERRUN: Duration = Duration::from_millis(50);
 
 /// When the load starts, on this machine's clock and roughly on the cluster's.
 #[derive(Clone)]
@@ -194,6 +196,7 @@ pub struct Worker {
     pub origin: Origin,
     pub tick: Duration,
     pub timeout: Duration,
+    pub surge_end: Option<Duration>,
 }
 
 impl Worker {
@@ -239,7 +242,9 @@ impl Worker {
             Action::History(kind, action) => (Some(kind), *action),
             action => (None, action),
         };
-        if now - due > self.timeout {
+        let is_left_over =
+            self.surge_end.is_some_and(|end| due < end && end + MAX_SURGE_OVERRUN < now);
+        if now - due > self.timeout || is_left_over {
             let mut log = self.log.lock();
             log.ended += 1;
             return log.meter.count(unsent(&action).of_kind(kind), due, now);
