@@ -1,6 +1,8 @@
 # Forty machines again: what limits the standard mix?
 
-**Status.** The questions and the guesses were written before the runs.
+**Decision.** Relays stay the default above 25 nodes, at their present intervals. Placement stays as it is.
+
+**Status.** In use. The questions and the guesses were written before the runs. [The manual](../docs/measurements/scale.md) has the second trial's figures.
 
 ## The questions
 
@@ -25,3 +27,67 @@ The hosts change from minute to minute, and a restart cools every row. So the fi
 - **Most CPU is spent for each turn and each packet,** so doubling the intervals saves a third, and costs little latency on these hosts.
 - **The windows of admission control refuse first.** They stop growing once a commit takes 60 ms, and here most do.
 - **The tunnels limit 400 nodes.** Ten nodes send more packets than one machine's tunnel passes.
+
+## The first trial
+
+The build was 4bfc0079 with LTO and [the rotating settings](patches/rotating-settings.patch). Three runs of 130 s offered 600,000 transfers a second on 60 million accounts. **No transfer or read failed in any variant, and every answer was right.**
+The hosts were calmer than last time: they took 0.2 to 0.8 cores from the median machine, and not 1.0. But in the second run one machine lost 4.4 cores throughout, which is what broke the last trial. So I credit the changes to the pile and to placement, though no run left them out.
+
+Each row has 14 to 16 s, from two or three turns, and [the full output](../benchmarks/results/scale/variants) has every second. Latencies are those of the median second. The samples count each packet on about four interfaces, so packets are 26% of their figure.
+
+### Relays or direct sending
+
+| | Commit p50, p99, ms | µs a transfer | Packets a second from a node | UDP echo: p50, p99, ms |
+|---|---|---|---|---|
+| **Relays** | 40, 103 | 94 | 8,800 | 3.2, 22 |
+| Direct | 59, 140 | 103 | 23,200 | 12.6, 48 |
+| Clients direct, and nodes relayed | 56, 181 | 99 | 16,500 | 6.3, 54 |
+| Nodes direct, and clients relayed | 52, 158 | 101 | 17,000 | 6.5, 39 |
+| Relays, with all intervals about doubled | 50, 108 | 78 | 4,700 | 2.5, 19 |
+| Direct, with all intervals about doubled | 58, 142 | 93 | 14,500 | 7.3, 38 |
+
+The first guess was wrong. Direct sending fills the machines' tunnels, as the echo shows, and the second run agreed: 41 ms against 63 at the median. The last trial's direct runs probably failed less because the merchant's lease happened to move less.
+Where packets are cheap, direct sending would spare the node's thread 7 µs, and might win. No such network was to be had.
+
+### Longer intervals
+
+| Turns; links to the cell; other links | Commit p50, p99, ms | µs a transfer | Of which the node's thread, frames, sessions |
+|---|---|---|---|
+| **0.75; 1; 3 ms** | 42, 98 | 96 | 37, 17, 13 |
+| The same, with the busiest threads on three cores | 43, 97 | 93 | 35, 16, 13 |
+| 1.5; 1.5; 4.5 ms | 44, 92 | 89 | 32, 15, 12 |
+| The same on three cores, with no tenure threads | 50, 131 | 83 | 36, 14, 12 |
+| 3; 3; 6 ms | 60, 123 | 76 | 24, 10, 9 |
+| 4; 4; 8 ms, on two cores | 71, 148 | 65 | 22, 8, 9 |
+
+The last two rows also had clients that sent every 5 ms, and not 3. Compaction comes in bursts, and adds up to 8 µs to a row by chance.
+
+**The targets of 70 µs and 50 ms pull against each other.** Only the slowest row is within the first, so the second guess was half right: the saving is there, but it is not free. The nodes used 1.4 cores of 8, and latency is what a payment notices, so the intervals stay.
+The third row may be a small gain. It is within the noise of one run, and would add a rule for large clusters to the cadence.
+
+In a profile of the first row, the kernel had 53% of the frames' threads and 39% of the sessions', mostly to sleep and wake. No function of ours had 4% of the node's thread.
+
+### Placement and admission
+
+The second run widened the tolerance for load by 60 points, and let nodes stall far more before they counted as slow. With relays its p99 was 173 ms, against 103 and 98 in the runs before and after. Its worst machine also lost more cores, so that does not prove that the moves gain anything.
+But nothing argues for fewer: the third run opened under one tenure a second, against 12 to 25 moves last time. With slowness overlooked, starved nodes were judged to be *far*, which has no probation, and their leases went to and fro.
+
+The third guess was wrong too. No window refused anything, and windows four times as large changed nothing.
+
+### Four hundred nodes
+
+These had `split_rate` at 5,000 and the second run's placement, so the bulk load left 1,273 ranges, and not 4,600. Cutting 800 ranges took 68 s, and opening the accounts 56 s.
+
+| Load | Links send every | Result |
+|---|---|---|
+| 150,000 a second from 5,000 clients on 50 threads | 9, 18 and 30 ms in turn | 83% failed. The outcomes of 145,162 were still unknown when the benchmark gave up, so the run is not verified |
+| 150,000 from 20 clients | 15 ms | 94% failed. Verified |
+| 50,000 from 5,000 clients | 15 ms | 15% failed, while the nodes refused nothing and committed in 54 ms at the median. Verified |
+
+**The last guess was right.** At 150,000 a second each machine sent 26,000 to 31,000 packets a second, and the echo's p99 was 3 to 8 s. A node has 79 peers in its zone and 375 transfers a second, so nearly every prepare, vote and decision is a packet, whatever the interval.
+Once relays are late, routers go round them, which adds links and packets. The cluster then committed less than it did at 50,000.
+
+**A load thread can stay stuck.** At 50,000 a second a healthy thread took 0.22 cores for its hundred clients. But about 15 of the 50 filled their cores during the cold start, and stayed so, sending probes and learning the same pages of routes again.
+A third of one such machine's time was in one binary search, which went through all later routes whenever it was given a range's own start. It now compares only those whose first 16 bytes tie. Why the probes went on is not known: with 30 nodes on one machine, a thread of 200 clients that was nearly frozen for 7 s recovered at once.
+
+The trial took 22 minutes and 144 core-hours. Four of those minutes went on waiting for one overloaded run to settle its doubts.

@@ -1,6 +1,6 @@
 # Ten machines and forty: does the rate grow with machines?
 
-**Status.** A record. The rate of uniform transfers grows 3.3 times from ten machines to forty. The standard mix fails at 600,000 a second, at the merchant. The question and the guesses were written before the runs.
+**Status.** A record. The rate of uniform transfers grew 3.3 times from ten machines to forty. The standard mix failed at 600,000 a second, at the merchant, and [no longer does](forty-again.md). The question and the guesses were written before the runs.
 
 ## The question
 
