@@ -58,4 +58,4 @@ replaces it under the scan. And 60 s was not enough for a node to take 180 range
 12 kB a second, so time with a snapshot under way, and a second for each one installed, now count
 only against a second, longer limit. Excusing all time with a learner would have hidden one that is stuck.
 
-**Cost.** About 0.2 s of one core per seed, for some 3,000 requests. The profile is flat.
+**Cost.** At first about 0.2 s of one core per seed, for some 3,000 requests. [It is now about 1 s](test-runs.md#a-rehearsal-of-the-long-suites), and the profile is still flat.

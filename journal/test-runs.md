@@ -292,3 +292,30 @@ The product's code was last changed in b5580a37.
 
 [The earlier runs](#release-2fc6029d) include failures.
 
+
+## A rehearsal of the long suites
+
+None of these had run whole since the log, the engine and the wire were replaced. They ran on release builds of 4bfc0079, at load averages of 50 to 400 on 32 cores, and most on a build without SQL or LTO.
+A case that failed was run again only to find its cause, or after a change. No failure showed a loss or a wrong answer.
+
+| Check | First verdict | CPU |
+|---|---|---|
+| All 362 fault cases, the power-loss test among them | 354 passed, 3 failed as expected, and **5 did not do what they should** | 7,700 s |
+| 120 of the 162 black-box scenarios, with seed 20270111 | 115 passed, and **5 failed.** There was no time for the rest | 30,000 s |
+| The eight upgrades from 2fc6029d, and the runbook's test | Passed. The three upgrades from 0.1.0 and the rolling one were not run | 680 s |
+| The standard mix on 100,000 accounts, for 20 s on 2fc6029d and then for 30 s on the same disks | Verified, with 100,000 and 150,000 commits and no failure. The replicas agreed | |
+| 822 new seeds, from 70000000, in 137 mixes of flags | All passed, but [many moved no money](bugs/bug-641-seeds-without-money.md) | |
+| After that fix, 678 new seeds from 70200000, in 113 mixes without `--cold-starts` | All passed | |
+
+A plain seed takes about 1 s of one core, one with flags about 2 s, and one with `--cold-starts` about 9 s. So 50,000 plain seeds need all 32 cores for 26 minutes.
+
+| Failure | Cause | Now |
+|---|---|---|
+| *blackout-of-two-cells*, *stamps-after-unseen-rollback* | [Bug 640](bugs/bug-640-gates-after-a-restart.md) | Fixed, and both pass |
+| *revoked-token*, *slow-session* | The suite's routing client lacked a call's new field | Both pass with it |
+| *torn-recovery* | It froze the cluster for 35 s, past its clients' deadlines, to copy ten disks in turn | It copies them at once, and has not run since |
+| `torn_survivors.py record` | The range that it rolled back was empty, so nothing was torn. The books were right | It rolls back the first two ranges, and passes |
+| `lost_zone_decommissioned.py recover` | A move within a zone is listed with both its ends, which it took for a third vote. That showed in two of five more runs | It asks for over half of the listed voters, and has not run since |
+| `padded_memo.py memory --stored` | It sent 05fafd51 that same new field. The node ended the session, and the case's look-up raced with the commit | It passes without the field |
+| `cached_metadata.py` | Under 800 MB of metadata, its node answered `overloaded` for over 2 s at a time. The case gave up, twice | It waits those refusals out, and passes. Nobody has looked whether the engine keeps up on a quiet machine |
+| `sustained_reads.py 128` | It held, though it was listed as open | [It must now hold](bugs/bug-54-unread-answers.md#still-open) |

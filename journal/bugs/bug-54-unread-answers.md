@@ -209,8 +209,9 @@ These are the highest peaks of three nodes in `tests/faults/sustained_reads.py 1
 | Half the room in transit, in commit wait, for gateways and for unsent answers | 164 |
 | As they are now: 2 MiB in transit, 3 in commit wait, 8 unsent and 4 for cached rows, half the waiting reads, and two threads for look-ups in place of eight | 141, 144 and 152 |
 
-That is within the 153, but with no margin. A release build with SQL peaked at 154 in one run, and at 192 before. So that case is still expected to fail.
-Floods of the largest `Get` still took such nodes to 185, and `tests/faults/large_reads.py get mixed --smallest` is expected to fail too. Sending that answer in pieces is still untried.
+That is within the 153, but with no margin. A release build with SQL peaked at 154 in one run, and at 192 before. So that case was still expected to fail.
+On 4bfc0079 it held in all four runs of a release build with SQL, at 141 to 151 MiB, and it is now required to hold. The margin is still thin.
+Floods of the largest `Get` still took such nodes to 185, and `tests/faults/large_reads.py get mixed --smallest` is expected to fail. Sending that answer in pieces is still untried.
 
 It costs nodes of under 256 MiB a smaller cache, fewer look-ups at once, and earlier refusals. A read of many keys that is `overloaded` goes on with 32 at a time, so that the largest still fits:
 `the_smallest_node_answers_a_routing_clients_read_of_many_of_the_largest_values`.
