@@ -135,6 +135,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [sql-dialect.md](sql-dialect.md): PostgreSQL's answer or an error, checked against a real PostgreSQL
 - [sql-tools.md](sql-tools.md): auditors' own tools: the catalog, arrays, JSON, and sorts that spill
 - [backup.md](backup.md): how a restore writes into the past, and goes back to any moment
+- [standby.md](standby.md): a standby as a restore that has not ended, and a restore that archives as it loads
 - [backup-by-nodes.md](backup-by-nodes.md): backups and restores as tasks for the nodes, resuming, and layers that cost what has changed
 - [fence.md](fence.md): how a final backup stops its cluster, so that a planned switch loses nothing
 - [change-feed.md](change-feed.md): every commit in one order, with no log of its own

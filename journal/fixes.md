@@ -217,6 +217,7 @@ Each entry has the cause, the fix and its test. A bug that is also in the status
 | [450](bugs/bug-450-console-dead-range.md) | The console showed a range with no majority as led and busy |
 | [451](bugs/bug-451-log-reader-stalls.md) | A node hangs if nothing reads its standard error |
 | [452](bugs/bug-452-idle-connections-take-all-files.md) | Idle connections end a node as if its disk had failed |
+| [453](bugs/bug-453-restore-unarchives.md) | A restore put all archived history back on every node |
 | [454](bugs/bug-454-silent-name-server.md) | One silent name server keeps a restarted node out |
 | [455](bugs/bug-455-cancelled-calls.md) | A burst of time-outs closes a gRPC connection |
 | [456](bugs/bug-456-small-messages.md) | A slow reader of a stream lost its connection |

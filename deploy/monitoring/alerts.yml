@@ -232,11 +232,17 @@ groups:
           summary: "{{ $value }} ranges refuse new writes, because their disks are full."
 
       - alert: TallyDBBackupOld
-        expr: min by (job) (tallydb_backup_age_seconds) > 26 * 3600
+        expr: min by (job) (tallydb_backup_age_seconds) > 26 * 3600 unless max by (job) (tallydb_standby_lag_seconds) > 0
         for: 30m
         labels: {severity: ticket}
         annotations:
           summary: "The newest complete backup is over a day old, or there is none."
+      - alert: TallyDBStandbyBehind
+        expr: max by (job) (tallydb_standby_lag_seconds) > 60
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The standby is over a minute behind its source."
       - alert: TallyDBTimeServerDown
         expr: max by (job, source) (tallydb_time_source_up) == 0
         for: 5m

@@ -110,6 +110,7 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [280](bug-280-name-in-gap.md): a look-up by name in a restore's gap said that the account did not exist
 - [281](bug-281-old-restores-gap.md): a recovery forgot the gap of a restore that 0.1.0 made
 - [308](bug-308-store-errors-not-retried.md): one broken listing, or one `RequestTimeout`, ended a backup or a restore
+- [453](bug-453-restore-unarchives.md): A restore put all archived history back on every node
 - [310](bug-310-restore-newer-layer.md): an interrupted restore did not go on once a layer had been added
 - [327](bug-327-keys-after-restore.md): a restored cluster's backup lacked users' keys of recent moments
 - [342](bug-342-rust-writes-to-another-history.md): a Rust client that named the old history wrote to restored books

@@ -495,6 +495,23 @@ tests:
           - exp_labels: {severity: ticket, job: tallydb, instance: a}
             exp_annotations: {summary: "a has a certificate that expires within a month."}
 
+  - name: a leads the ranges of a standby that falls behind, and that needs no backup
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_standby_lag_seconds{job="tallydb", instance="a"}', values: 5x40 65+60x10}
+      - {series: 'tallydb_standby_lag_seconds{job="tallydb", instance="b"}', values: 0x50}
+      - {series: 'tallydb_backup_age_seconds{job="tallydb", instance="a"}', values: Inf+0x50}
+    alert_rule_test:
+      - alertname: TallyDBBackupOld
+        eval_time: 40m
+      - alertname: TallyDBStandbyBehind
+        eval_time: 40m
+      - alertname: TallyDBStandbyBehind
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tallydb}
+            exp_annotations: {summary: "The standby is over a minute behind its source."}
+
   - name: a knows of a backup that grows old, and b of none
     interval: 1m
     input_series:

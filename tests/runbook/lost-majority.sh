@@ -19,14 +19,19 @@ systemctl() {
 # A node's settings have paths from the test's own directory.
 tallydb() { if [[ $* == *--config* ]]; then (cd "$work" && "$tallydb" "$@"); else "$tallydb" "$@"; fi; }
 
+# Prints the commands of step $2, under the heading $1.
+commands_of() {
+    awk -v heading="$1" -v step="$2." '
+        /^#/ { is_under = $0 == heading }
+        /^[0-9]+\. / { is_in = $1 == step }
+        is_under && is_in && sub(/^       /, "")' "$runbook"
+}
+
 # Runs the commands of these steps, under the heading $1. Any step can be run again, so each is run twice.
 follow() {
     local heading=$1 step commands
     for step in "${@:2}"; do
-        commands=$(awk -v heading="$heading" -v step="$step." '
-            /^#/ { is_under = $0 == heading }
-            /^[0-9]+\. / { is_in = $1 == step }
-            is_under && is_in && sub(/^       /, "")' "$runbook")
+        commands=$(commands_of "$heading" "$step")
         [[ -n $commands ]]
         # As in an operator's shell.
         set +o pipefail; eval "$commands"; settle "$commands"

@@ -10,9 +10,10 @@ cd "$(dirname "$0")/../.."
 PATH=$PATH:/usr/sbin:$tools # Where scripts/setup.sh leaves chronyd.
 deploy=$PWD/deploy runbook=$PWD/docs/operators/lost-majority.md
 . tests/runbook/lost-majority.sh
+. tests/runbook/standby.sh
 work=$(mktemp -d) memory=$(mktemp -d -p /dev/shm)
 cd "$work"
-trap 'exec 2>/dev/null; kill -9 $(jobs -p) || true; wait; umount "$work/db5/disk"; rm -rf "$work" "$memory"' EXIT
+trap 'exec 2>/dev/null; kill -9 $(jobs -p) || true; wait; "$tallydb" lab down --dir "$work/standby" || true; umount "$work/db5/disk"; rm -rf "$work" "$memory"' EXIT
 trap '((BASH_SUBSHELL)) || tail -n 2 "$work"/db*/node.log >&2' ERR
 declare -A pids
 
@@ -147,4 +148,5 @@ say "a lost zone"; under_load 20 lose_zone
 say "a lost majority"; lose_majority
 say "a torn transfer"; tear_a_transfer
 "$tallydb" audit
+say "a standby"; switch_clusters
 say "done"

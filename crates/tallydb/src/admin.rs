@@ -474,6 +474,7 @@ fn summarise(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Summary {
         "well": well, "nodes": nodes, "ranges": counts, "free_timestamp_lanes": free_lanes,
         "broken_links": assessment.broken_links, "hazards": assessment.hazards, "advice": assessment.advice,
         "notes": assessment.notes, "sealed_at": assessment.sealed_at.map(|at| at.to_string()),
+        "standby_lag_seconds": assessment.standby_lag.map(|it| it.as_secs_f64()),
     });
     Summary { well, text: lines.join("\n"), json }
 }

@@ -1,4 +1,4 @@
-//! `tallydb backup` and `tallydb restore`.
+//! `tallydb backup`, and what `tallydb restore` shares with it.
 
 use std::{
     cell::Cell,
@@ -7,8 +7,8 @@ use std::{
 };
 
 use serde_json::json;
-use tally_backup::{BucketError, Error, Progress, Repository, Summary, Target};
-use tally_client::{Client, Invalid, Timestamp};
+use tally_backup::{BucketError, Error, Progress, Repository, Summary};
+use tally_client::{Client, Invalid};
 use tally_server::{ClusterDescription, place};
 use tokio::{
     signal::unix::{SignalKind, signal},
@@ -18,7 +18,7 @@ use tokio::{
 use crate::{
     exit::{No, PartlyDone, Unfinished},
     output::{self, Output},
-    remote::{Verb, parse_time},
+    remote::Verb,
 };
 
 const REPORT_EVERY: Duration = Duration::from_secs(2);
@@ -70,26 +70,7 @@ pub struct Backup {
     self_contained: bool,
 }
 
-#[derive(Debug, clap::Args)]
-pub struct Restore {
-    /// Where the backups are
-    #[arg(long, value_name = "URL", value_parser = place::url)]
-    from: String,
-    /// The moment to restore: any timestamp or RFC 3339 time up to the newest backup [default: that]
-    #[arg(long, value_parser = parse_time)]
-    at: Option<Timestamp>,
-    /// If the backups do not have users' own keys as of that moment, restore all else
-    // Gains the ledger at a moment that would be refused; there is nothing to measure. Off because
-    // every key of users is then left out. Turn it on when restore refuses, and the ledger alone
-    // will do. No journal entry covers the flag; journal/backup.md says why keys can be missing.
-    #[arg(long)]
-    allow_no_keys: bool,
-    /// Where the old cluster's archive is now [default: where it was at the backup]
-    #[arg(long, value_name = "URL", value_parser = place::url)]
-    old_archive: Option<String>,
-}
-
-fn open(url: &str, archive: Option<String>) -> anyhow::Result<Repository> {
+pub fn open(url: &str, archive: Option<String>) -> anyhow::Result<Repository> {
     let opened = Repository::open(url);
     match archive {
         Some(archive) => opened.and_then(|it| it.with_archive(&archive)).map_err(classify),
@@ -118,18 +99,6 @@ impl Verb for Backup {
     }
 }
 
-impl Verb for Restore {
-    async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
-        let repository = open(&self.from, self.old_archive)?;
-        let target = Target { at: self.at, allow_no_keys: self.allow_no_keys };
-        let lines = Lines::new(false);
-        // `--history-id` has been checked, and a restore ends that history.
-        let client = &client.clone().expecting(None);
-        let done = lines.during(tally_backup::restore(client, &repository, target, &lines)).await;
-        report("Restored", done.map_err(classify)?, output)
-    }
-}
-
 async fn call_off(client: &Client, output: Output) -> anyhow::Result<()> {
     let had_fence = tally_backup::call_off(client).await.map_err(classify)?;
     let text = match had_fence {
@@ -147,17 +116,22 @@ async fn follow(
     lines: &Lines,
     output: Output,
 ) -> anyhow::Result<()> {
-    let mut terminate = signal(SignalKind::terminate())?;
     // Backups go on even if nobody reads of them.
     let saved = |summary| drop(report("Saved", summary, output));
+    until_stopped(tally_backup::follow(client, repository, every, lines, saved)).await
+}
+
+/// Awaits `work`, or else SIGTERM or SIGINT.
+pub async fn until_stopped(work: impl Future<Output = Result<(), Error>>) -> anyhow::Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
     tokio::select! {
-        ended = tally_backup::follow(client, repository, every, lines, saved) => ended.map_err(classify),
+        ended = work => ended.map_err(classify),
         _ = terminate.recv() => Ok(()),
         _ = tokio::signal::ctrl_c() => Ok(()),
     }
 }
 
-fn report(verb: &str, summary: Summary, output: Output) -> anyhow::Result<()> {
+pub fn report(verb: &str, summary: Summary, output: Output) -> anyhow::Result<()> {
     let Summary {
         timestamp,
         backup,
@@ -200,7 +174,7 @@ fn report(verb: &str, summary: Summary, output: Output) -> anyhow::Result<()> {
 }
 
 /// Gives an error its exit code.
-fn classify(error: Error) -> anyhow::Error {
+pub fn classify(error: Error) -> anyhow::Error {
     match error {
         Error::Cluster(error) => error.into(),
         Error::CutShort(error) => Unfinished(error).into(),
@@ -212,7 +186,7 @@ fn classify(error: Error) -> anyhow::Error {
 }
 
 /// Progress on standard error, in lines that suit a log as well as a terminal.
-struct Lines {
+pub struct Lines {
     phase: Cell<(&'static str, u64)>,
     done: Cell<(u64, u64)>,
     printed: Cell<Instant>,
@@ -222,13 +196,13 @@ struct Lines {
 }
 
 impl Lines {
-    fn new(is_terse: bool) -> Self {
+    pub fn new(is_terse: bool) -> Self {
         let (phase, done, noted) = Default::default();
         Self { phase, done, noted, printed: Cell::new(Instant::now()), is_terse }
     }
 
     /// Awaits `work`, whose retries are silent.
-    async fn during<T>(&self, work: impl Future<Output = T>) -> T {
+    pub async fn during<T>(&self, work: impl Future<Output = T>) -> T {
         let mut work = pin!(work);
         loop {
             match timeout(MAX_SILENCE, &mut work).await {

@@ -30,6 +30,7 @@ mod output;
 mod presume_lost;
 mod recover;
 mod remote;
+mod restore;
 mod show;
 mod start_args;
 mod statement;
@@ -125,8 +126,8 @@ enum Command {
     Actions(Remote<actions::Actions>),
     /// Copy the whole database, as of one moment, to a directory or to S3
     Backup(Remote<backup::Backup>),
-    /// Fill an empty cluster from backups, as of any moment that they cover
-    Restore(Remote<backup::Restore>),
+    /// Fill an empty cluster from backups, as of any moment that they cover, or keep it as a standby
+    Restore(Remote<restore::Restore>),
     /// Make a new cluster of the disks that are left after most of a range's were lost
     ///
     /// See docs/operators/lost-majority.md. The same steps grow a cluster of one node, and

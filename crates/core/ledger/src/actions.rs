@@ -20,8 +20,8 @@
 use serde::{Deserialize, Serialize};
 use tally_types::{
     Action, Contents, DIRECTORY_PREFIX, DataRequest, DirectoryRequest, Duty, Expect, Fence,
-    FenceStage, Key, Limits, NodeId, Op, Order, Position, RangeRequest, Request, Span, Timestamp,
-    Value, Version, wire,
+    FenceStage, Key, Limits, NodeId, Op, Order, Position, RangeRequest, Request, RestorePurpose,
+    RestoreStage, Span, Timestamp, Value, Version, wire,
 };
 
 use crate::{
@@ -88,6 +88,8 @@ pub enum Operation {
     RemoveCursor { name: String },
     /// A step of a final backup's fence.
     Fence(Fence),
+    /// Keeping the cluster current, as a standby.
+    Standby,
 }
 
 impl Operation {
@@ -167,9 +169,12 @@ impl Operation {
             }
             RangeRequest::Restore(step) => match step.contents() {
                 Contents::Blank => None,
-                Contents::Loading { backup, .. } | Contents::Restored { backup, .. } => {
-                    Some(Self::Restore(backup))
+                Contents::Staged(RestoreStage { purpose: RestorePurpose::Following, .. }) => {
+                    Some(Self::Standby)
                 }
+                Contents::Loading { backup, .. }
+                | Contents::Staged(RestoreStage { backup, .. })
+                | Contents::Restored { backup, .. } => Some(Self::Restore(backup)),
                 Contents::Written => Some(Self::CallOffRestore),
                 Contents::Fenced { .. } => None,
             },
@@ -254,6 +259,7 @@ impl Operation {
             Self::RemoveCursor { name } => ("remove_cursor", name.clone()),
             Self::Backup => ("backup", String::new()),
             Self::Restore(backup) => ("restore", format!("backup {backup}")),
+            Self::Standby => ("standby", String::new()),
             Self::CallOffRestore => ("call_off_restore", String::new()),
             Self::Fence(fence) => match fence.stage {
                 FenceStage::Raised => ("raise_fence", String::new()),

@@ -2,8 +2,8 @@
 
 use tally_types::{
     Action, COLLECTED_PREFIX, Contents, DataRequest, DirectoryRequest, Follow, Gap, NodeId, Op,
-    Order, OrderId, Position, RangeRequest, Request, Restore, ScanKind, Span, Timestamp,
-    Transaction, is_index,
+    Order, OrderId, Position, RangeRequest, Request, Restore, RestoreStage, ScanKind, Span,
+    Timestamp, Transaction, is_index,
 };
 
 use crate::{
@@ -112,7 +112,11 @@ fn admit_range(request: &RangeRequest) -> Result<(), Invalid> {
             let RangeRequest::Restore(step) = request else { return Ok(()) };
             match (&**step, step.contents()) {
                 // Layer zero has no data, since a restore can still be called off from there.
-                (Restore::Load(.., items), Contents::Loading { layer: 1.., backup, .. }) => {
+                (
+                    Restore::Load(.., items),
+                    Contents::Loading { layer: 1.., backup, .. }
+                    | Contents::Staged(RestoreStage { backup, .. }),
+                ) => {
                     let is_dated = items.iter().all(|item| item.timestamp() <= backup);
                     require(
                         is_dated && backup < Timestamp::MAX,
@@ -128,6 +132,10 @@ fn admit_range(request: &RangeRequest) -> Result<(), Invalid> {
                 }
                 (Restore::Finish(..), _) | (_, Contents::Restored { .. }) => {
                     Err(Invalid::new("restore", "must end with `Finish`, and only so"))
+                }
+                (_, Contents::Staged(stage)) => {
+                    let moments = [stage.checked, stage.sealed, stage.backup];
+                    require(moments.is_sorted(), "restore", "its moments are out of order")
                 }
                 _ => Ok(()),
             }

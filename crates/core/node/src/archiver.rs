@@ -73,6 +73,12 @@ fn slice_length(age: Duration) -> Duration {
     (age / 2).clamp(MIN_SLICE, MAX_SLICE)
 }
 
+/// The history up to this moment is due to be archived `now`, if it goes at this age.
+pub fn archive_cutoff(age: Duration, now: Timestamp) -> Timestamp {
+    let length = slice_length(age);
+    end_of_period(now - age, length) - length
+}
+
 fn is_running(replicas: &ReplicaTable, tenure: TenureId) -> bool {
     let running = replicas.replica(tenure.range).and_then(Replica::tenure);
     running.is_some_and(|(running, _)| running == tenure)
@@ -233,8 +239,7 @@ impl ArchiverAtWork<'_> {
             return;
         }
         self.archiver.next_look = self.host.uptime + LOOK_EVERY;
-        let length = slice_length(age);
-        let cutoff = end_of_period(clock.earliest - age, length) - length;
+        let cutoff = archive_cutoff(age, clock.earliest);
         let idle =
             self.replicas.iter().filter(|it| !self.archiver.busy.contains(&it.descriptor().id));
         let is_surveyed =

@@ -213,6 +213,8 @@ pub struct Status {
     pub stalled: usize,
     /// Replicas that have a leader, and have long been subsumed for a merge.
     pub stuck_merges: usize,
+    /// See [`Health::standby_lag`](tally_types::Health::standby_lag).
+    pub standby_lag: Option<Duration>,
     /// Replicas that cannot read all of their data, and wait for a snapshot.
     pub damaged: usize,
     /// The nodes that are up, but that it reaches or hears only through other nodes.

@@ -110,6 +110,7 @@ mod store;
 mod store_guard;
 mod timers;
 
+pub use archiver::archive_cutoff;
 pub use config::*;
 pub use denylist::DenylistKeeper;
 pub use executor::{Batch, Executor, Serial};

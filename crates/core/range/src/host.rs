@@ -388,6 +388,8 @@ pub enum Event {
     Reshaped,
     /// The range admitted this node's store. The replica is confirmed once that is flushed.
     Admitted,
+    /// A restore waits for the room of some history, which the engine can evict once it is flushed.
+    Evictable,
     /// The range split, and this is the right half.
     Split(Box<Child>),
     /// The range absorbed this neighbour. Any replica of the neighbour on this node is obsolete.

@@ -115,6 +115,8 @@ pub(crate) struct Leader {
     pub undone_merge: Option<UndoneMerge>,
     /// The index of the last `Archive` that this leader logged.
     pub last_archive_step: u64,
+    /// The index of the last step of a restore that it logged within a tenure.
+    pub last_restore_step: u64,
     /// Since when the tenure has waited for a load that met damage.
     pub load_failed: Option<Uptime>,
     /// The members that have yet to catch up from a snapshot.
@@ -156,6 +158,7 @@ impl Leader {
             room: RoomVerdict::default(),
             undone_merge: None,
             last_archive_step: 0,
+            last_restore_step: 0,
             load_failed: None,
             snapshot_receivers: Vec::new(),
             comparisons: BTreeMap::new(),

@@ -12,7 +12,7 @@ use tally_storage::{LogPoint, Write};
 use tally_txn::{Locks, Redo, WarmRows};
 use tally_types::{
     AdoptionStage, Contents, DIRECTORY_PREFIX, Descriptor, Fence, Gap, History, LOG_DISORDER,
-    NameHash, NodeId, Position, RangeId, Span, Timestamp, format9, versioned, wire,
+    NameHash, NodeId, Position, RangeId, RestoreStage, Span, Timestamp, format9, versioned, wire,
 };
 
 use self::revival::Revival;
@@ -296,7 +296,9 @@ impl RangeState {
     /// When the books began. Splits and merges keep it, so all data ranges agree.
     pub(crate) fn beginning(&self) -> Timestamp {
         match self.contents.unfenced() {
-            Contents::Restored { began, .. } => began,
+            Contents::Restored { began, .. } | Contents::Staged(RestoreStage { began, .. }) => {
+                began
+            }
             _ => self.founded.expect("a tenure has opened"),
         }
     }

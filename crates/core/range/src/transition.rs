@@ -4,9 +4,9 @@
 use std::sync::Arc;
 
 use tally_storage::Write;
-use tally_types::{Contents, Descriptor, Span, Timestamp, testhooks::reached};
+use tally_types::{COLLECTED_PREFIX, Contents, Descriptor, Span, Timestamp, testhooks::reached};
 
-use crate::{Command, MergeData, RangeState, Writes};
+use crate::{ArchiveStep, Command, MergeData, RangeState, Writes};
 
 /// What a command has done that a running replica must act on.
 #[derive(Debug)]
@@ -15,6 +15,8 @@ pub(crate) enum Transition {
     Opened,
     /// A restore has taken the range on to other contents.
     Advanced,
+    /// A restore's history has reached the archive, and more waits for its room.
+    Evictable,
     /// The store table may have changed.
     Admission,
     /// The range has another commit rule.
@@ -64,6 +66,13 @@ impl RangeState {
             Command::Ceiling(time) => self.ceiling = self.ceiling.max(time),
             Command::Pin => self.pin(),
             Command::Advance(contents) if self.contents.leads_to(contents) => {
+                if self.contents.keeps_tenure_for(contents) {
+                    self.contents = contents;
+                    return None;
+                }
+                if self.contents.drops_rows_for(contents) {
+                    self.drop_collected_rows(writes);
+                }
                 self.advance(contents, Vec::new());
                 return Some(Transition::Advanced);
             }
@@ -80,10 +89,12 @@ impl RangeState {
             Command::Adopt => self.end_licence(),
             Command::Resume(at) => self.resume(at),
             Command::Archive(step) => {
+                let makes_room = self.contents.is_shut() && matches!(step, ArchiveStep::Publish(_));
                 self.archive
                     .apply(step, &self.descriptor.span)
                     .into_iter()
                     .for_each(|it| writes.push(it));
+                return makes_room.then_some(Transition::Evictable);
             }
             Command::Admit(admission) => {
                 self.stores.admit(admission, &self.descriptor);
@@ -113,10 +124,21 @@ impl RangeState {
                 let absorbed = right.descriptor.clone();
                 writes.push(Write::Clear(absorbed.span.clone()));
                 chunks.into_iter().map(Write::Import).for_each(|it| writes.push(it));
+                let behind = self.contents.min(right.contents);
                 self.absorb(right);
+                // Nothing is loaded for a stage until both halves have it.
+                if behind.drops_rows_for(self.contents) {
+                    self.drop_collected_rows(writes);
+                }
                 return Some(Transition::Absorbed(absorbed));
             }
         }
         None
+    }
+
+    fn drop_collected_rows(&self, writes: &mut Writes) {
+        if let Some(rows) = self.descriptor.span.within(&Span::of_prefix(COLLECTED_PREFIX)) {
+            writes.push(Write::Clear(rows));
+        }
     }
 }

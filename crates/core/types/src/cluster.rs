@@ -75,6 +75,8 @@ pub struct Health {
     pub stalled: Option<RangeId>,
     /// The first of its ranges that has long been subsumed for a merge.
     pub stuck_merge: Option<RangeId>,
+    /// If it leads ranges of a standby, the age of the newest moment that they all have.
+    pub standby_lag: Option<Duration>,
     /// The nodes that are up, but that it reaches or hears only through other nodes.
     pub broken_links: Vec<NodeId>,
     /// What it has done, for the console.

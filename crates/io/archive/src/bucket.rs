@@ -5,6 +5,7 @@ mod encoded;
 mod s3;
 
 use std::{
+    collections::BTreeSet,
     fs, io,
     path::{Component, PathBuf},
     sync::Arc,
@@ -106,6 +107,17 @@ impl Bucket {
         }
         let folders = self.store.list_with_delimiter(None).await?.common_prefixes;
         Ok(folders.iter().filter_map(Path::filename).map(String::from).collect())
+    }
+
+    /// The same, but it may leave out those whose names are below `first`.
+    pub async fn folders_from(&self, first: &str) -> Result<Vec<String>> {
+        if self.directory.is_some() {
+            return self.folders().await;
+        }
+        let files = self.store.list_with_offset(None, &Path::from(first));
+        let folder = |file: ObjectMeta| Some(file.location.as_ref().split_once('/')?.0.to_owned());
+        let folders: BTreeSet<_> = files.map_ok(folder).try_collect().await?;
+        Ok(folders.into_iter().flatten().collect())
     }
 
     /// All the files under a folder, at any depth. With `first`, it leaves out the folders in that one whose

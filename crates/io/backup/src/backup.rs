@@ -8,7 +8,7 @@ use std::{
 
 use futures::future::join;
 use tally_client::{Client, Error as ClusterError, History, Salvage, with_retries};
-use tally_types::{Contents, Timestamp};
+use tally_types::Timestamp;
 use tokio::time::sleep;
 
 use crate::{
@@ -127,8 +127,8 @@ impl<'a> Series<'a> {
         let client = if salvage.is_some() { client.salvaging() } else { client.clone() };
         let ranges = with_retries(|| client.begin_backup()).await?;
         for contents in &ranges {
-            if let Contents::Loading { backup, .. } = *contents {
-                return Err(Error::Restoring(backup));
+            if contents.is_shut() {
+                return Err(Error::in_the_way(*contents));
             }
         }
         let sealed_at = ranges.iter().find_map(|range| range.sealed_at());

@@ -12,7 +12,7 @@ use crate::{
     repository::PARALLEL_REQUESTS,
 };
 
-/// A full backup and its layers, oldest first.
+/// A full backup and its layers, oldest first. Those that a standby has loaded may be [left out](Catalog::above).
 pub struct Chain(pub Vec<Arc<Manifest>>);
 
 impl Chain {
@@ -44,11 +44,22 @@ pub struct Catalog<'a> {
     /// Finished or not, newest first.
     pub backups: Vec<Timestamp>,
     manifests: BTreeMap<Timestamp, Option<Arc<Manifest>>>,
+    /// Nothing up to here is needed.
+    floor: Timestamp,
 }
 
 impl<'a> Catalog<'a> {
     pub async fn read(repository: &'a Repository) -> Result<Self> {
-        Ok(Self { repository, backups: repository.list().await?, manifests: BTreeMap::new() })
+        Ok(Self::of(repository, repository.list().await?, Timestamp::ZERO))
+    }
+
+    /// For a reader that has the books up to `floor`. Its chains begin with the first layer that goes beyond that.
+    pub async fn above(repository: &'a Repository, floor: Timestamp) -> Result<Self> {
+        Ok(Self::of(repository, repository.list_from(floor).await?, floor))
+    }
+
+    fn of(repository: &'a Repository, backups: Vec<Timestamp>, floor: Timestamp) -> Self {
+        Self { repository, backups, manifests: BTreeMap::new(), floor }
     }
 
     /// A backup's manifest, unless the backup is unfinished or gone. `--follow` makes thousands of
@@ -166,6 +177,16 @@ impl<'a> Catalog<'a> {
         Err(Error::NoBackup)
     }
 
+    /// The chain of the newest backup that has a manifest.
+    pub async fn last_complete(&mut self) -> Result<Chain> {
+        for backup in self.backups.clone() {
+            if let Some(top) = self.manifest_of_the_books(backup).await? {
+                return self.chain_under(top).await;
+            }
+        }
+        Err(Error::NoBackup)
+    }
+
     pub async fn chain(&mut self, top: Timestamp) -> Result<Chain> {
         let top = self.manifest(top).await?.ok_or(Error::Unfinished(top))?;
         self.chain_under(top).await
@@ -174,7 +195,9 @@ impl<'a> Catalog<'a> {
     /// A backup, which need not be in the repository yet, and those that it is a layer on.
     pub async fn chain_under(&mut self, top: Arc<Manifest>) -> Result<Chain> {
         let mut layers = vec![top];
-        while let Manifest { base: Some(base), timestamp, .. } = *layers[layers.len() - 1] {
+        while let Manifest { base: Some(base), timestamp, .. } = *layers[layers.len() - 1]
+            && base > self.floor
+        {
             let below = match self.manifest(base).await? {
                 Some(below) => Some(below),
                 None => self.full_between(base, timestamp).await?,

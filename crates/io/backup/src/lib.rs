@@ -25,7 +25,9 @@
 //!
 //! A restore reads every part before it changes anything. It then shuts all ranges, splits them,
 //! loads the parts, compares checksums, and only then opens the ranges again;
-//! [`tally_types::Contents`] has the rules.
+//! [`tally_types::Contents`] has the rules. If the new cluster has an archive, old history is loaded one
+//! *window* of time after another, and each has gone there before the next comes. A *standby* repeats the
+//! loading and the comparing for each new layer, and opens only when it is promoted.
 //!
 //! # Who does the work
 //!
@@ -36,7 +38,7 @@
 //! | Side | Modules |
 //! |---|---|
 //! | The repository | `part`, `manifest` and `archived` are its files, `claim` a folder, and `chain` the layers |
-//! | The command | `backup`, `fence`, `layer` and `copying` one way; `restore`, `verify`, `cuts` and `scatter` the other; `scheduler` for both |
+//! | The command | `backup`, `fence`, `layer` and `copying` one way; `restore` or `standby`, and under them `loader`, `verify`, `cuts` and `scatter`, the other; `scheduler` for both |
 //! | A node | `host` says where it may go, and `worker` runs a `task` |
 //!
 //! Left out: the directory, but for the hashes of its tokens, and so manual splits; encryption; deleting old backups.
@@ -51,6 +53,7 @@ mod cuts;
 mod fence;
 mod host;
 mod layer;
+mod loader;
 mod manifest;
 mod moment;
 mod nodes;
@@ -59,6 +62,7 @@ mod repository;
 mod restore;
 mod scatter;
 mod scheduler;
+mod standby;
 mod task;
 mod verify;
 mod worker;
@@ -68,9 +72,10 @@ pub use fence::{call_off, final_backup};
 pub use host::Host;
 pub use repository::Repository;
 pub use restore::{Target, restore};
+pub use standby::{Followed, Promoted, promote, stand_by};
 pub use tally_archive::Error as BucketError;
-use tally_types::{Timestamp, UnknownFormat};
-pub use task::{Answer, Call, Direction, Job, MAX_CALL_BYTES};
+use tally_types::{Contents, Timestamp, UnknownFormat};
+pub use task::{Answer, Call, Direction, Job, MAX_CALL_BYTES, Source, SourceToken};
 pub use worker::{TASK_BYTES, in_background};
 
 /// What was backed up or restored.
@@ -168,6 +173,26 @@ pub enum Error {
     )]
     OtherChain(Timestamp),
     #[error(
+        "the cluster is a standby. Keep it current with restore --follow, or open it with restore --promote"
+    )]
+    Standby,
+    #[error("the cluster is no standby; restore --follow makes one of an empty cluster")]
+    NoStandby,
+    #[error("the standby has been promoted, and takes no more layers")]
+    Promoted,
+    #[error("another restore has changed the cluster meanwhile")]
+    Overtaken,
+    #[error(
+        "the standby has loaded some of the books up to {0}, so it cannot open as of an earlier moment"
+    )]
+    LoadedBeyond(Timestamp),
+    #[error("backup {0} there is of other books than this standby has, or of another history")]
+    NotContinued(Timestamp),
+    #[error(
+        "{cause}. To open the standby with only what it has begun to load, and nothing later, give --at {begun}"
+    )]
+    Stranded { cause: Box<Self>, begun: Timestamp },
+    #[error(
         "a layer on backup {0} would need the archive, as that backup does; give --archive, or \
          take a full backup"
     )]
@@ -231,6 +256,15 @@ pub enum Error {
 
 impl Error {
     const UNINTELLIGIBLE: Self = Self::Cluster(tally_client::Error::Unintelligible);
+
+    /// Why a cluster cannot be used, in which a range has these contents.
+    fn in_the_way(found: Contents) -> Self {
+        match found.shut_for() {
+            Some(_) if found.is_standby() => Self::Standby,
+            Some((backup, _)) => Self::Restoring(backup),
+            None => Self::NotEmpty,
+        }
+    }
 
     /// Whether the cluster, a clock or the store failed, so that the same work may succeed later.
     fn is_passing(&self) -> bool {

@@ -9,6 +9,8 @@ use crate::{Result, manifest::Manifest, part::Items};
 
 /// A survey samples a place once in this many bytes.
 const SAMPLE_BYTES: u64 = 1 << 20;
+/// And a time once in this many.
+const TIME_SAMPLE_BYTES: u64 = 128 << 10;
 
 /// A moment, as the reader of one part needs to know it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,6 +22,8 @@ pub struct Moment {
     pub rows_since: Timestamp,
     /// What [`Survey::rewritten`] of all parts together says of this part's keys, in order of key.
     pub rewritten: Vec<(Key, Timestamp)>,
+    /// Whether the cluster has the collected rows as of `rows_since`, and so needs their deletions too.
+    pub has_rows: bool,
 }
 
 /// What a part holds, beyond the layers below it.
@@ -40,12 +44,21 @@ pub struct Survey {
     /// Some places where a range may start, the first item's among them, each with the bytes that the
     /// moment needs up to the next.
     pub samples: Vec<(Position, u64)>,
+    /// The same for the times at which items were written.
+    pub times: Vec<(Timestamp, u64)>,
+    /// When the first and the last of the items that the moment needs were written.
+    pub written: Option<(Timestamp, Timestamp)>,
 }
 
 impl Moment {
     /// One that needs all history.
-    pub const LAST: Self =
-        Self { at: Timestamp::MAX, after: None, rows_since: Timestamp::MAX, rewritten: Vec::new() };
+    pub const LAST: Self = Self {
+        at: Timestamp::MAX,
+        after: None,
+        rows_since: Timestamp::MAX,
+        rewritten: Vec::new(),
+        has_rows: false,
+    };
 
     /// Whether to restore an item. A collected row gets only one version: given several, in no
     /// order, garbage collection could remove a deletion before the version that it hides had come.
@@ -56,14 +69,14 @@ impl Moment {
             Item::Version(key, version) if is_collected(key) => {
                 let place = self.rewritten.binary_search_by(|(other, _)| other.cmp(key));
                 let is_newest = place.ok().is_none_or(|place| self.rewritten[place].1 == written);
-                is_newest && version.head.row.is_some()
+                is_newest && (self.has_rows || version.head.row.is_some())
             }
             _ => true,
         }
     }
 
     pub fn survey(&self, items: Items) -> Result<Survey> {
-        let (mut survey, mut next_sample) = (Survey::default(), 0);
+        let (mut survey, mut next_sample, mut next_time) = (Survey::default(), 0, 0);
         let [mut needed, mut rest] = [(); 2].map(|()| Checksum::up_to(Timestamp::MAX));
         for item in items {
             let item = &item?;
@@ -81,13 +94,23 @@ impl Moment {
                 survey.samples.push((cut_near(item), needed.hashed_bytes()));
                 next_sample = needed.hashed_bytes() + SAMPLE_BYTES;
             }
+            if is_needed && needed.hashed_bytes() >= next_time {
+                survey.times.push((written, needed.hashed_bytes()));
+                next_time = needed.hashed_bytes() + TIME_SAMPLE_BYTES;
+            }
+            if is_needed {
+                let (first, last) = survey.written.unwrap_or((written, written));
+                survey.written = Some((first.min(written), last.max(written)));
+            }
             let checksum = if is_needed { &mut needed } else { &mut rest };
             match item {
                 Item::Version(key, version) => checksum.add_version(key, version),
                 Item::Record(key, record) => checksum.add_record(key, record),
             }
         }
-        finish_samples(&mut survey.samples, needed.hashed_bytes());
+        weigh(&mut survey.times, needed.hashed_bytes());
+        weigh(&mut survey.samples, needed.hashed_bytes());
+        spare_short_histories(&mut survey.samples);
         survey.checksum = needed.sum();
         survey.whole_checksum = needed.sum().wrapping_add(rest.sum());
         Ok(survey)
@@ -138,13 +161,16 @@ fn cut_near(item: &Item) -> Position {
     }
 }
 
-/// Takes samples that each have the bytes before them, of `total`. A history is cheaper to read when it is
-/// whole, so only one that has several samples keeps them.
-fn finish_samples(samples: &mut [(Position, u64)], total: u64) {
+/// Takes samples that each have the bytes before them, of `total`, and gives each the bytes up to the next.
+fn weigh<T>(samples: &mut [(T, u64)], total: u64) {
     let mut end = total;
     for (_, bytes) in samples.iter_mut().rev() {
         (*bytes, end) = (end - *bytes, *bytes);
     }
+}
+
+/// A history is cheaper to read when it is whole, so only one that has several samples keeps them.
+fn spare_short_histories(samples: &mut [(Position, u64)]) {
     for of_one_key in samples.chunk_by_mut(|a, b| a.0.key == b.0.key) {
         if let [(only, _)] = of_one_key {
             only.at = Timestamp::MAX;

@@ -1,6 +1,10 @@
 //! The command's connections to the nodes' `Backups` services, and what it knows of their ranges.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures::future::{join, join_all};
 use tally_client::{
@@ -13,7 +17,10 @@ use tally_client::{
 use tally_types::{
     Duty, NodeId, NodeStatus, Position, Route, Timestamp, limits::MAX_MESSAGE_BYTES, wire,
 };
-use tokio::{sync::OnceCell, time::timeout};
+use tokio::{
+    sync::OnceCell,
+    time::{sleep, timeout},
+};
 
 use crate::task::{Answer, Call};
 
@@ -21,6 +28,9 @@ use crate::task::{Answer, Call};
 const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a node may take to note something down.
 const NOTE_TIMEOUT: Duration = Duration::from_secs(2);
+/// For how long, and how often, nodes are asked for an answer that is needed.
+const INSIST_TIMEOUT: Duration = Duration::from_secs(120);
+const INSIST_PAUSE: Duration = Duration::from_millis(100);
 /// How many nodes are tried for something that any of them can do.
 const MAX_TRIES: usize = 3;
 
@@ -84,6 +94,21 @@ impl Nodes {
     pub async fn tokens(&self) -> Option<String> {
         let Answer::Tokens(row) = self.ask_any(&Call::Tokens).await? else { return None };
         Some(hex::encode(row))
+    }
+
+    /// Has some node answer a call that the work cannot do without.
+    pub async fn insist(&mut self, client: &Client, call: &Call) -> crate::Result<Answer> {
+        let began = Instant::now();
+        loop {
+            if let Some(answer) = self.ask_any(call).await {
+                return Ok(answer);
+            }
+            if began.elapsed() > INSIST_TIMEOUT {
+                return Err(tally_client::Error::Unavailable.into());
+            }
+            sleep(INSIST_PAUSE).await;
+            self.refresh(client).await;
+        }
     }
 
     async fn ask_any(&self, call: &Call) -> Option<Answer> {

@@ -92,9 +92,18 @@ impl Repository {
 
     /// The timestamps of all backups, finished or not, newest first.
     pub(crate) async fn list(&self) -> Result<Vec<Timestamp>> {
-        let folders = self.bucket.folders().await?;
+        self.list_from(Timestamp::ZERO).await
+    }
+
+    /// The same, without those before `first`.
+    pub(crate) async fn list_from(&self, first: Timestamp) -> Result<Vec<Timestamp>> {
+        let folders = match first {
+            Timestamp::ZERO => self.bucket.folders().await?,
+            // Timestamps have had as many digits as today's since 2001.
+            _ => self.bucket.folders_from(&first.to_string()).await?,
+        };
         let numbers = folders.iter().filter_map(|folder| folder.parse().ok());
-        let mut timestamps: Vec<_> = numbers.map(Timestamp).collect();
+        let mut timestamps: Vec<_> = numbers.map(Timestamp).filter(|it| *it >= first).collect();
         timestamps.sort_by(|a, b| b.cmp(a));
         Ok(timestamps)
     }

@@ -35,6 +35,34 @@ pub enum Call {
     },
     /// Asks for the hashes of the cluster's tokens, with their names and roles. Answered with `Tokens`.
     Tokens,
+    /// Asks what the node would move to its archive. Answered with `Archiving`.
+    Archiving,
+    /// Tells where the backups are that this standby follows, or with `None` only asks. Answered with `Source`.
+    Source(Option<Source>),
+    /// Has a standby that is about to open take over the tokens in this row of its source. Answered with `TakenOver`.
+    TakeOver(Vec<u8>),
+}
+
+/// Where the backups are that a standby follows.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Source {
+    /// The URL of the repository.
+    pub place: String,
+    /// The URL of the source's archive, if one was given.
+    pub archive: Option<String>,
+}
+
+/// What became of one of the source's tokens in a promotion.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SourceToken {
+    /// Its name.
+    pub name: String,
+    /// Its role.
+    pub role: String,
+    /// The accounts that it is confined to, if any.
+    pub accounts: Option<String>,
+    /// Why it does not work in the promoted cluster, unless it does.
+    pub left_out: Option<String>,
 }
 
 /// What all the tasks of one backup or restore share.
@@ -119,6 +147,12 @@ pub enum Answer {
     Done,
     /// The row of tokens, as it is stored.
     Tokens(Vec<u8>),
+    /// The moment up to which history is due to be archived, and the node's memory in bytes, if it has an archive.
+    Archiving(Option<(Timestamp, u64)>),
+    /// What the cluster was last told, if it has ever been a standby.
+    Source(Option<Source>),
+    /// All of the source's tokens, in order of name.
+    TakenOver(Vec<SourceToken>),
 }
 
 impl Task {

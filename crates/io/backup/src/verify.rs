@@ -1,8 +1,8 @@
 //! Reading all of a backup before a restore changes anything, and planning what to load.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, iter, sync::Arc};
 
-use tally_types::{Key, Position, Timestamp};
+use tally_types::{Key, Position, RestoreStage, Timestamp};
 
 use crate::{
     Error, Result,
@@ -17,44 +17,83 @@ use crate::{
 };
 
 /// A part, and which of its items to load.
+#[derive(Clone)]
 pub struct Load<'a> {
     pub part: &'a Part,
     pub moment: Moment,
     /// Where the first of those goes. `None` if there are none.
     pub start: Option<Position>,
+    /// When the first and the last of them were written.
+    written: Option<(Timestamp, Timestamp)>,
+}
+
+impl Load<'_> {
+    /// Whether it has nothing after a moment.
+    pub fn is_all_before(&self, moment: Timestamp) -> bool {
+        self.written.is_some_and(|(_, last)| last <= moment)
+    }
+
+    /// The same for only one window of time, unless that leaves nothing.
+    pub fn within(&self, after: Timestamp, through: Timestamp) -> Option<Self> {
+        self.written.filter(|(first, last)| *first <= through && after < *last)?;
+        let (at, after) = (self.moment.at.min(through), self.moment.after.max(Some(after)));
+        let moment = Moment { at, after, ..self.moment.clone() };
+        Some(Self { moment, start: self.start.clone(), ..*self })
+    }
 }
 
 /// A chain of backups that has been found whole.
+#[derive(Default)]
 pub struct Verified<'a> {
-    /// In an order that depends only on the chain and the moment.
-    pub loads: Vec<Load<'a>>,
-    /// Of all that they load.
-    pub checksum: u64,
-    pub histogram: Histogram,
+    /// The parts of history, and of collected rows, in an order that depends only on the chain and the moment.
+    pub history: Vec<Load<'a>>,
+    pub rows: Vec<Load<'a>>,
+    /// The checksums of what each of those lists loads.
+    pub history_checksum: u64,
+    pub rows_checksum: u64,
+    /// Whether `rows` adds to the collected rows that the cluster has. Otherwise it replaces them.
+    pub rows_continue: bool,
+    pub places: Histogram<Position>,
+    /// Of history alone.
+    pub times: Histogram<Timestamp>,
     /// See [`Survey::unknown_write`]. If there is one, no collected rows are loaded.
     pub unknown_write: Option<Timestamp>,
 }
 
-/// Reads every part, and checks that the layers of history make up the whole of it.
+/// Reads every part, and checks that the layers of history make up the whole of it, together with what a standby `has`.
 pub async fn verify<'a>(
     scheduler: &mut Scheduler<'_>,
     chain: &'a Chain,
+    has: Option<RestoreStage>,
     at: Timestamp,
 ) -> Result<Verified<'a>> {
-    let moment = Moment { at, rows_since: chain.with_rows()[0].rows_since, ..Moment::LAST };
-    let mut loads = loads_of(&chain.0, |layer| &layer.history, &moment);
-    let mut rows = loads_of(chain.with_rows(), |layer| &layer.rows, &moment);
-    scheduler.progress.begin("checking the backup", (loads.len() + rows.len()) as u64);
-
-    let (mut checksum, mut whole_checksum) = (0u64, 0u64);
-    let (mut histogram, mut unknown_write) = (Histogram::default(), None);
-    let take = |_, survey: Survey| {
-        checksum = checksum.wrapping_add(survey.checksum);
-        whole_checksum = whole_checksum.wrapping_add(survey.whole_checksum);
-        unknown_write = unknown_write.max(survey.unknown_write);
-        histogram.add(survey.samples);
+    let (top, after) = (chain.top(), has.map(|stage| stage.checked));
+    let kept_rows = has.filter(|stage| stage.reload.is_none() && has_changes(chain, stage.checked));
+    let mut verified = Verified { rows_continue: kept_rows.is_some(), ..Verified::default() };
+    let (with_rows, rows_since) = match kept_rows {
+        Some(stage) => (&chain.0[..], stage.checked),
+        None => (chain.with_rows(), chain.with_rows()[0].rows_since),
     };
-    survey_all(scheduler, &mut loads, take).await?;
+    if has.is_some() && !verified.rows_continue && with_rows[0].rows_continue {
+        return Err(Error::NotContinued(top.timestamp));
+    }
+    let moment = Moment { at, after, rows_since, has_rows: verified.rows_continue, ..Moment::LAST };
+    let mut history = loads_of(&chain.0, |layer| &layer.history, &moment);
+    let after = after.filter(|_| verified.rows_continue);
+    let mut rows = loads_of(with_rows, |layer| &layer.rows, &Moment { after, ..moment });
+    scheduler.progress.begin("checking the backup", (history.len() + rows.len()) as u64);
+
+    // The records that would tell whether such rows were ever written are not read again.
+    verified.unknown_write = has.map(|it| it.checked).filter(|_| rows_since == Manifest::NO_ROWS);
+    let mut whole_checksum = has.map_or(0, |stage| stage.checksum);
+    let take = |_, survey: Survey| {
+        verified.history_checksum = verified.history_checksum.wrapping_add(survey.checksum);
+        whole_checksum = whole_checksum.wrapping_add(survey.whole_checksum);
+        verified.unknown_write = verified.unknown_write.max(survey.unknown_write);
+        verified.places.add(survey.samples);
+        verified.times.add(survey.times);
+    };
+    survey_all(scheduler, &mut history, take).await?;
 
     let (mut rewritten, mut bounds) = (BTreeMap::<Key, Timestamp>::new(), Vec::new());
     let take = |index, survey: Survey| {
@@ -62,31 +101,43 @@ pub async fn verify<'a>(
             let newest = rewritten.entry(key).or_default();
             *newest = written.max(*newest);
         }
-        unknown_write = unknown_write.max(survey.unknown_write);
+        verified.unknown_write = verified.unknown_write.max(survey.unknown_write);
         bounds.extend(survey.collected.map(|(first, last)| (index, first..=last)));
     };
     survey_all(scheduler, &mut rows, take).await?;
-    let top = chain.top();
     if whole_checksum != top.checksum {
-        return Err(damaged(Manifest::name(top.timestamp), "does not match the layers below it"));
+        return Err(match has {
+            Some(_) => Error::NotContinued(top.timestamp),
+            None => damaged(Manifest::name(top.timestamp), "does not match the layers below it"),
+        });
     }
 
     // Only now is it known which version of each collected row is wanted.
-    if unknown_write.is_none() && !rows.is_empty() {
+    if verified.unknown_write.is_none() && !rows.is_empty() {
         for (index, keys) in bounds {
             let within = rewritten.range(keys).map(|(key, written)| (key.clone(), *written));
             rows[index].moment.rewritten = within.collect();
         }
         scheduler.progress.begin("choosing keys", rows.len() as u64);
         let take = |_, survey: Survey| {
-            checksum = checksum.wrapping_add(survey.checksum);
-            histogram.add(survey.samples);
+            verified.rows_checksum = verified.rows_checksum.wrapping_add(survey.checksum);
+            verified.places.add(survey.samples);
         };
         survey_all(scheduler, &mut rows, take).await?;
-        loads.extend(rows);
+        rows.retain(|load| load.start.is_some());
+        verified.rows = rows;
     }
-    loads.retain(|load| load.start.is_some());
-    Ok(Verified { loads, checksum, histogram, unknown_write })
+    history.retain(|load| load.start.is_some());
+    Ok(Verified { history, ..verified })
+}
+
+/// Whether a chain has every change to the collected rows after a moment, and few enough to keep in memory. A
+/// layer that came later than the nodes' retention has no trace of some deletions, and a restore may have left all rows out.
+fn has_changes(chain: &Chain, after: Timestamp) -> bool {
+    let covered = iter::once(after).chain(chain.0.iter().map(|layer| layer.timestamp));
+    chain.0.iter().zip(covered).all(|(layer, covered)| layer.rows_since <= covered)
+        && chain.0.iter().filter(|layer| !layer.rows_continue).count() <= 1
+        && chain.top().gaps.iter().all(|gap| gap.resumed <= after)
 }
 
 fn loads_of<'a>(
@@ -95,8 +146,9 @@ fn loads_of<'a>(
     moment: &Moment,
 ) -> Vec<Load<'a>> {
     let (mut loads, mut moment) = (Vec::new(), moment.clone());
-    for layer in layers {
-        let load = |part| Load { part, moment: moment.clone(), start: None };
+    let after = moment.after;
+    for layer in layers.iter().filter(|layer| after < Some(layer.timestamp)) {
+        let load = |part| Load { part, moment: moment.clone(), start: None, written: None };
         loads.extend(parts(layer).iter().map(load));
         moment.after = Some(layer.timestamp);
     }
@@ -115,6 +167,7 @@ async fn survey_all(
     let take = |id: usize, answer| {
         let Answer::Surveyed(survey) = answer else { return Err(Error::UNINTELLIGIBLE) };
         loads[id].start = survey.samples.first().map(|(start, _)| start.clone());
+        loads[id].written = survey.written;
         take(id, *survey);
         progress.advance(1, loads[id].part.bytes);
         Ok(Vec::new())

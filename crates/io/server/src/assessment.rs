@@ -5,7 +5,7 @@
 
 mod setups;
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use tally_client::RangeInfo;
 use tally_types::{Fence, NodeId, NodeStatus, RangeId, Timestamp};
@@ -28,6 +28,8 @@ pub struct Assessment {
     pub restoring: usize,
     /// The moment at which the books end, if a final backup has fenced every range for good.
     pub sealed_at: Option<Timestamp>,
+    /// If it is a standby, the age of its books.
+    pub standby_lag: Option<Duration>,
     /// Each node's first range that is not committing.
     pub stalled: BTreeSet<RangeId>,
     /// Each node's first range that is stuck in a merge.
@@ -39,6 +41,7 @@ pub struct Assessment {
     /// What to do, if some ranges have lost their majority.
     pub advice: Option<String>,
     /// What is worth a look, but leaves the cluster well: a sealed fence, mixed releases, and doubts of the table of regions.
+    /// What is worth a look, but leaves the cluster well: being a standby, mixed releases, and doubts of the table of regions.
     pub notes: Vec<String>,
 }
 
@@ -67,7 +70,15 @@ impl Assessment {
         notes.extend(sealed_at.map(|at| {
             format!("A final backup has fenced the cluster for good. It answers reads up to {at}.")
         }));
+        let standby_lag = reports().filter_map(|(_, health)| health.standby_lag).max();
+        notes.extend(standby_lag.map(|lag| {
+            let lag = lag.as_secs_f64();
+            format!(
+                "This is a standby, {lag:.1} s behind. It serves no client until it is promoted."
+            )
+        }));
         Self {
+            standby_lag,
             sealed_at,
             ranges: ranges.len(),
             leaderless: ranges.iter().filter(|range| !range.fresh).map(|range| range.id).collect(),
@@ -96,7 +107,7 @@ impl Assessment {
     /// Whatever else is wrong, and what to do about it.
     pub fn troubles(&self) -> Vec<String> {
         let mut troubles = Vec::from_iter(name_leaderless(&self.leaderless));
-        if self.restoring > 0 {
+        if self.restoring > 0 && self.standby_lag.is_none() {
             troubles.push(format!(
                 "A restore is unfinished, and keeps {} of them closed. If it is no longer \
                  running, run the same `tallydb restore` again.",

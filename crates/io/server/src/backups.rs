@@ -3,6 +3,7 @@
 //! [`tally_backup::Host`] limits where a task may go, and a [`TaskGateway`] what it may ask of the cluster.
 
 mod marks;
+mod standby;
 
 use std::{
     sync::{
@@ -53,6 +54,9 @@ pub struct Backups {
     free_slots: Semaphore,
     /// The timestamp of the newest complete backup, or zero.
     newest: Arc<AtomicU64>,
+    /// The age at which the node archives history, if it does, and its memory in bytes.
+    archiving: Option<(Duration, u64)>,
+    is_secure: bool,
     upgrade: Arc<Upgrade>,
     stop: CancellationToken,
 }
@@ -72,6 +76,10 @@ impl Backups {
         let slots = usize::from(config.member().cores).max(2).min(budget.limit() / TASK_BYTES);
         Self {
             me: NodeId(config.id),
+            archiving: archive
+                .as_ref()
+                .map(|_| (config.archive_after, (config.memory_mib as u64) << 20)),
+            is_secure: config.certs.is_some(),
             host: Host::new(cluster, backup_places, archive).into(),
             gateway,
             budget,
@@ -117,6 +125,19 @@ impl Backups {
             Call::Loaded { restore, parts } => {
                 let raised = Mark::loaded_parts(restore).raise(&self.gateway, parts).await;
                 Ok(Answer::Loaded(raised.map_err(Problem::from)?))
+            }
+            Call::Archiving => {
+                let now = self.gateway.clock().await.map_err(Problem::from)?.earliest;
+                let due = |(age, memory)| (tally_node::archive_cutoff(age, now), memory);
+                Ok(Answer::Archiving(self.archiving.map(due)))
+            }
+            Call::Source(told) => {
+                let known = standby::source(&self.gateway, told).await;
+                Ok(Answer::Source(known.map_err(Problem::from)?))
+            }
+            Call::TakeOver(row) => {
+                let tokens = standby::take_over(&self.gateway, &caller, &row, self.is_secure).await;
+                Ok(Answer::TakenOver(tokens.map_err(Problem::from)?))
             }
         }
     }
@@ -173,7 +194,9 @@ fn permission_for(call: &Call) -> Permission {
             Direction::Restore(_) => Permission::Administer,
         },
         Call::Saved(_) | Call::Tokens => Permission::Audit,
-        Call::Loaded { .. } => Permission::Administer,
+        Call::Loaded { .. } | Call::Archiving | Call::Source(_) | Call::TakeOver(_) => {
+            Permission::Administer
+        }
     }
 }
 

@@ -214,6 +214,8 @@ impl Metrics {
             ranges(&mut page, status);
             disk(&mut page, status);
             archive(&mut page, status);
+            let lag = status.standby_lag.unwrap_or_default().as_secs_f64();
+            page.gauge("standby_lag_seconds", "The age of a standby's books, or else zero.", lag);
         }
         page.collect(&self.latency);
         page.collect(&self.problems);

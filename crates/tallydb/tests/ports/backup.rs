@@ -4,6 +4,7 @@ mod gaps;
 mod histories;
 mod layers;
 mod nodes;
+mod standby;
 mod stores;
 mod tenants;
 
@@ -693,7 +694,6 @@ fn backups_and_restores_are_logged_by_their_own_names() {
     source.back_up(&[], archive.path());
     let target = Cluster::empty(1, Options::default());
     target.command(&["restore", "--from"], archive.path()).unwrap();
-
     let (source, target) = (source.logs(), target.logs());
     assert!(source.contains("an operator takes a backup") && !source.contains("restore"));
     assert!(target.contains("an operator restores a backup") && !target.contains("takes a backup"));

@@ -1,5 +1,7 @@
 //! The races of a restore, which is the one thing that changes a range's past.
 
+mod standby;
+
 use tally_client::{AccountId, Cluster, Commit, Ending, Error, KeyRange, NewAccount, Via};
 use tally_ledger::{Account, keys, user_keys};
 use tally_sim::{Layout, RecordingClient, Rng, World, ms};
@@ -21,7 +23,11 @@ struct Target {
 
 impl Target {
     fn new() -> Self {
-        let mut world = World::new(&Layout::plain(5), Rng::for_scenario());
+        Self::on(&Layout::plain(5))
+    }
+
+    fn on(layout: &Layout) -> Self {
+        let mut world = World::new(layout, Rng::for_scenario());
         world.nodes().into_iter().for_each(|node| world.start(node));
         world.settle();
         let mut target = Self { client: world.client(None), world };

@@ -38,8 +38,9 @@ pub fn admit(request: &Request) -> Result<(), Invalid> {
             require(sound, "span", "is not among users' keys")
         }
         // Ranges begin and end at users' keys, which can be longer than the ledger's.
-        Request::Data(Scan { span, kind: ScanKind::Checksum, .. })
-            if is_collected(&span.start.key) || is_collected(&span.end.key) =>
+        Request::Data(Scan { span, kind, .. })
+            if kind.is_checksum() && is_collected(&span.start.key)
+                || *kind == ScanKind::Checksum && is_collected(&span.end.key) =>
         {
             let is_short = |position: &Position| position.key.len() <= MAX_POSITION_BYTES;
             let sound = span.start < span.end && is_short(&span.start) && is_short(&span.end);

@@ -46,6 +46,7 @@ impl Node {
                 fit: self.host.wants_leases(),
                 is_overloaded: self.is_overloaded(),
                 stalled: self.replicas.stalled_ranges(&self.host).min(),
+                standby_lag: self.replicas.standby_lag(&self.host),
                 stuck_merge: self.replicas.stuck_merges(&self.host).min(),
                 broken_links: self.broken_links(),
                 activity: self.activity(),

@@ -27,7 +27,7 @@ impl Node {
                 Event::LeaseLost => self.counters.leases_lost += 1,
                 Event::NeedsSnapshot(member) => self.offer_snapshot_as_leader(range, member),
                 Event::Reshaped => reshaped = true,
-                Event::Admitted => self.engine.flush_wanted = true,
+                Event::Admitted | Event::Evictable => self.engine.flush_wanted = true,
                 Event::Replaced(node, _) if node == self.host.id => self.guard.stop(Halt::Replaced),
                 Event::Replaced(peer, store) => self.guard.identity.dismiss(peer, store),
                 Event::Split(child) => {

@@ -66,6 +66,7 @@ impl Node {
             presumed_lost: self.host.presumed_lost.report(),
             has_diverged: self.divergence().is_some(),
             stalled: self.replicas.stalled_ranges(&self.host).count(),
+            standby_lag: self.replicas.standby_lag(&self.host),
             stuck_merges: self.replicas.stuck_merges(&self.host).count(),
             damaged: self.replicas.damaged_ranges().count(),
             broken_links: self.broken_links(),

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tally_range::{Host, Replica, timing};
-use tally_types::{AdoptionStage, Contents, Descriptor, RangeId, Timestamp};
+use tally_types::{AdoptionStage, Contents, Descriptor, RangeId, RestorePurpose, Timestamp};
 
 use super::table::ReplicaTable;
 
@@ -41,6 +41,14 @@ impl ReplicaTable {
             .led_replicas(host)
             .filter(|it| it.subsumed_for(host) > timing::STUCK_MERGE_WARNING);
         subsumed.map(|replica| replica.descriptor().id)
+    }
+
+    /// See [`Health::standby_lag`](tally_types::Health::standby_lag).
+    pub fn standby_lag(&self, host: &Host) -> Option<Duration> {
+        let stages = self.leaders().filter_map(|replica| replica.state().contents.stage());
+        let following = stages.filter(|stage| stage.purpose == RestorePurpose::Following);
+        let oldest = following.map(|stage| stage.checked.max(stage.began)).min()?;
+        Some(host.clock?.latest - oldest)
     }
 
     /// The ranges whose replicas here cannot read all of their data.

@@ -193,7 +193,10 @@ impl Leader {
     /// Whether the applied descriptor is the range's newest, and will stay so until the next step.
     fn is_steady(&self, ctx: &mut LeaderContext) -> bool {
         let leased = Self::lease_guard(self.range, &self.lease, ctx.host).is_some();
-        leased && self.tenure().is_some() && !ctx.group.is_changing_members()
+        leased
+            && self.tenure().is_some()
+            && !ctx.group.is_changing_members()
+            && self.last_restore_step <= ctx.state.applied.index
     }
 
     fn planner<'a>(
@@ -214,6 +217,12 @@ impl Leader {
 
     fn make(&mut self, change: RangeChange, ctx: &mut LeaderContext) {
         match change {
+            RangeChange::Log(command @ Command::Advance(next))
+                if ctx.state.contents.keeps_tenure_for(next) =>
+            {
+                self.last_restore_step =
+                    self.log_within_tenure(ctx, |group| _ = group.propose(&command));
+            }
             RangeChange::Log(command) => {
                 if let Command::Split { .. } = command {
                     self.keep_warm_rows(ctx);

@@ -87,7 +87,7 @@ pub(crate) enum NextStep {
 /// One change that a leader can make to its range.
 #[derive(Debug)]
 pub(crate) enum RangeChange {
-    /// Close the tenure, and log this command.
+    /// Close the tenure, unless it is a step of a restore that can keep it, and log this command.
     Log(Command),
     Members(MemberChange),
     Admit(Admission),

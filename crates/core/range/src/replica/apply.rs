@@ -96,6 +96,7 @@ impl Replica {
             }
             // History has changed, so historical reads must wait for the engine to get this far.
             Transition::Advanced => self.safe = SafeTime::new(applied, Timestamp::ZERO),
+            Transition::Evictable => self.events.push(Event::Evictable),
             Transition::Admission => {
                 let was = mem::replace(&mut self.group.disk, self.state.stores.disk(host));
                 if was != Disk::Own && self.group.disk == Disk::Own {

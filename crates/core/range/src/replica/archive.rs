@@ -15,22 +15,28 @@ impl Replica {
     ) -> Option<(TenureId, ArchiveTask, u64)> {
         let (state, safe) = (&self.state, self.safe.reached());
         let (tenure, _) = self.tenure()?;
-        // A restore writes into the past of the other kinds of range.
-        let is_final =
-            matches!(state.contents.unfenced(), Contents::Written | Contents::Restored { .. });
         let is_waiting = self.leader.as_ref()?.last_archive_step > state.applied.index;
-        if !is_final
-            || is_waiting
-            || state.descriptor.is_unverified()
-            || tenure.range == RangeId::DIRECTORY
-        {
+        if is_waiting || state.descriptor.is_unverified() || tenure.range == RangeId::DIRECTORY {
             return None;
         }
-        // As for an audit, the log must have recorded the timestamp, so that no clock is trusted.
-        let through = cutoff.min(safe.time).min(state.high);
+        let last = self.last_archivable()?.min(cutoff);
+        let (through, needs) = match state.contents.is_shut() {
+            true => (last, state.applied.index),
+            false => (last.min(safe.time), safe.index),
+        };
         let (span, began) = (&state.descriptor.span, state.beginning());
         let task = state.archive.task(span, began, through, is_surveyed(tenure))?;
-        Some((tenure, task, safe.index))
+        Some((tenure, task, needs))
+    }
+
+    /// The last moment that the log lets go to the archive. As for an audit, the log must have recorded it, so that
+    /// no clock is trusted. `None` if a restore may yet write anywhere in the range's past.
+    fn last_archivable(&self) -> Option<Timestamp> {
+        match self.state.contents {
+            Contents::Blank | Contents::Loading { .. } => None,
+            Contents::Staged(stage) => Some(stage.sealed).filter(|it| *it > Timestamp::ZERO),
+            _ => Some(self.state.high),
+        }
     }
 
     /// The moment after which the replica leads history that is not published, if it leads any.
@@ -38,9 +44,7 @@ impl Replica {
         let (state, (tenure, _)) = (&self.state, self.tenure()?);
         let pieces = state.archive.frontier.pieces(&state.descriptor.span);
         let after = pieces.into_iter().map(|(_, time)| time).min()?.max(state.beginning());
-        let has_history =
-            matches!(state.contents.unfenced(), Contents::Written | Contents::Restored { .. });
-        (has_history && tenure.range != RangeId::DIRECTORY && after < state.high).then_some(after)
+        (tenure.range != RangeId::DIRECTORY && after < self.last_archivable()?).then_some(after)
     }
 
     /// Logs the outcome of a task, if the tenure that gave it out still runs. The range has then

@@ -6,7 +6,8 @@ use tally_storage::Answer;
 use tally_txn::{Caller, LeaseGuard, Origin, Referral, RequestTag, Tenure, TenureInput};
 use tally_types::{
     DataRequest, Failure, Interval, Key, NodeId, Overload, Position, ProtocolRequest, RangeRequest,
-    Rejection, Request, Reshape, Response, Restore, Step, StepKind, Uptime, testhooks::reached,
+    Rejection, Request, Reshape, Response, Restore, ScanKind, Step, StepKind, Uptime,
+    testhooks::reached,
 };
 
 use super::{Hindrance, Replica, Work};
@@ -65,10 +66,12 @@ impl Replica {
     }
 
     /// Whether a request is for the checksum of a shut range, which a restore compares before it
-    /// opens the range. The safe time says nothing of what is loaded, so only the leaseholder answers.
+    /// opens the range, or for the list of its files, which a node that has lost a replica waits for. The safe
+    /// time says nothing of what is loaded, so only the leaseholder answers.
     pub fn checks_restore(&self, request: &DataRequest) -> bool {
         self.state.contents.is_shut()
-            && matches!(request, DataRequest::Scan { kind, .. } if kind.is_checksum())
+            && matches!(request, DataRequest::Scan { kind, .. }
+                if kind.is_checksum() || matches!(kind, ScanKind::Files(_)))
     }
 
     /// Takes a step of the commit protocol. Only a prepare is new work, and so can be refused. The
@@ -119,7 +122,8 @@ impl Replica {
         let Some((leader, state)) = self.leaseholder(host) else {
             return self.serve_later(caller, Request::Range(request), host);
         };
-        let is_congested = leader.congested;
+        // Items must not follow a step that may seal them out.
+        let must_wait = leader.congested || leader.last_restore_step > state.applied.index;
         let result = match request {
             RangeRequest::Describe(_) => Ok(Response::Ranges(self.status().into_iter().collect())),
             RangeRequest::Clock(_) => return self.hold_strong_read(caller, request.into(), host),
@@ -159,7 +163,10 @@ impl Replica {
                 Restore::Load(_, layer, _) if *layer != state.contents || !layer.is_shut() => {
                     Err(Rejection::Invalid("restore: the range is not taking that layer".into()))
                 }
-                Restore::Load(..) if is_congested => Err(Rejection::Overloaded(Overload::RangeLog)),
+                Restore::Load(_, layer, items) if items.iter().any(|it| layer.seals_out(it)) => {
+                    Err(Rejection::Invalid("restore: that history is sealed".into()))
+                }
+                Restore::Load(..) if must_wait => Err(Rejection::Overloaded(Overload::RangeLog)),
                 Restore::Load(.., items) => {
                     let (tenure, _) = self.act(host).expect("the lease was just checked");
                     return tenure.restore(caller, items);

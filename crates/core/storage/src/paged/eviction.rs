@@ -17,6 +17,7 @@ use tally_types::{
 };
 
 use super::{
+    Options,
     cursor::{Merge, Wanted},
     id_index::{IdIndex, IdIndexWriter, IdMerge, IdSorter, fingerprint, fingerprints_in},
     key_codec::name,
@@ -48,7 +49,7 @@ impl Eviction {
     /// Evicts from every partition in which that is due. The layout must be a durable one, or a
     /// crash could bring back a range that has not heard of the files.
     pub fn run(layout: &Layout, verified: &Verified, tables: &Arc<Tables>) -> Result<Vec<Self>> {
-        let plan = |whole| Some((due(whole, verified.limit(whole))?, whole));
+        let plan = |whole| Some((due(whole, verified.limit(whole), &tables.options)?, whole));
         let due: Vec<_> = layout.partitions().iter().filter_map(plan).collect();
         if due.is_empty() {
             return Ok(Vec::new());
@@ -96,7 +97,7 @@ impl Eviction {
 /// The partition with only the runs to merge, if merging any is worth it. They reach up to the last
 /// run that has lost half of its use, and a quarter of them all must be of no more use. Nothing
 /// after `limit` is to be dropped.
-pub fn due(partition: &Partition, limit: Timestamp) -> Option<Partition> {
+pub fn due(partition: &Partition, limit: Timestamp, options: &Options) -> Option<Partition> {
     let progress = &partition.catalog.progress;
     let evictable = progress.archived.capped_at(limit, &partition.span);
     let advances = evictable.pieces(&partition.span).into_iter().flat_map(|(span, to)| {
@@ -114,6 +115,15 @@ pub fn due(partition: &Partition, limit: Timestamp) -> Option<Partition> {
         if share >= 0.5 && archived >= all / 4.0 {
             count = Some(place + 1);
         }
+    }
+    // A restore's runs have old history beside the directory's writes of today, so their span of time says nothing.
+    // The files themselves tell how much has been archived.
+    let files = partition.catalog.recent.iter().filter(|file| file.slice.through <= limit);
+    let full_pages: u32 = files.map(|file| file.history_pages.saturating_sub(1)).sum();
+    if count.is_none() && f64::from(full_pages) * options.archive_page_bytes as f64 > all / 2.0 {
+        let has_any =
+            |run: &Arc<Run>| !run.is_checkpoint() && run.summary.oldest <= evictable.highest();
+        count = partition.runs.iter().rposition(has_any).map(|place| place + 1);
     }
     let mut due = Partition { runs: partition.runs[..count?].to_vec(), ..partition.clone() };
     due.catalog.progress.archived = evictable;

@@ -43,7 +43,7 @@ impl View {
     ) -> Result<Answer> {
         let (mut files, mut needed) = (BTreeMap::new(), BTreeSet::new());
         for partition in durable.partitions() {
-            let is_due = due(partition, Timestamp::MAX).is_some();
+            let is_due = due(partition, Timestamp::MAX, &self.options).is_some();
             for file in partition.catalog.held_files(&partition.span).filter(|_| is_due || scrub) {
                 files.insert(file.id, file);
                 needed.extend(is_due.then_some(file.id));

@@ -309,6 +309,24 @@ fn only_rows_and_fingerprints_stay_and_what_has_gone_is_an_error_while_the_archi
     }
 }
 
+#[test]
+fn a_restores_history_is_evicted_though_its_runs_also_have_rows_of_today() {
+    let mut rig = Rig::new();
+    for number in 0..400u64 {
+        rig.transfer(number.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        let head = Head { written: Timestamp(1_000_000 + number), row: None };
+        let of_today = Change::Version(Key::new(&[DIRECTORY_PREFIX]), Version::new(head, 0, None));
+        rig.engines[0].write(&[Write::Changes(Changes::encode([of_today]))]).unwrap();
+    }
+    rig.flush(0);
+    while rig.ranges[0].frontier.pieces(&Span::of_prefix(1)).iter().any(|it| it.1.0 < rig.now) {
+        rig.archive(0, 0);
+    }
+    (0..9).for_each(|_| rig.flush(0));
+    let old_id = Query::Record(rig.written[0].key.clone());
+    assert_eq!(rig.engines[0].query(&old_id).unwrap(), Answer::NeedsArchive);
+}
+
 /// The table may hold runs, or an index of ids with its list of files.
 #[test]
 fn an_engine_that_has_lost_a_table_answers_rightly_or_not_at_all() {

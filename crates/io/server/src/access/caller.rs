@@ -151,7 +151,7 @@ impl Caller {
                 }
                 Ok(())
             }
-            (Operation::Restore(_) | Operation::CallOffRestore, _) => {
+            (Operation::Restore(_) | Operation::Standby | Operation::CallOffRestore, _) => {
                 self.log_step(operation, gateway).await
             }
             (&Operation::Fence(fence), _) => self.log_fence(fence, gateway).await,

@@ -181,7 +181,7 @@ pub fn of_request(request: &Request) -> Permission {
             | DataRequest::HistoryAfter { .. }
             | DataRequest::Find(_) => Read,
             // A backup is checked against checksums, but has nothing of the directory's.
-            DataRequest::Scan { span, kind: ScanKind::Checksum, .. } => {
+            DataRequest::Scan { span, kind, .. } if kind.is_checksum() => {
                 if Span::of_schemas().contains(&span.start) { Audit } else { Administer }
             }
             DataRequest::Scan { kind: ScanKind::Commits(_), .. } => Read,

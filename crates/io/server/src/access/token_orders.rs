@@ -180,7 +180,19 @@ impl Rows {
     }
 }
 
-pub fn swap<T: Stored>(key: Key, old: &T, new: &T) -> Op {
+/// Gives one row a `new` value if it has the `old` one, and says whether it did.
+pub async fn replace<T: Stored>(
+    client: &Client,
+    key: Key,
+    old: &T,
+    new: &T,
+) -> Result<bool, Error> {
+    let write = DataRequest::Write(swap(key, old, new).into());
+    let written = client.cluster().call(write.into(), Via::Route).await?;
+    Ok(matches!(written, Response::Written { refusal: None, .. }))
+}
+
+fn swap<T: Stored>(key: Key, old: &T, new: &T) -> Op {
     let encode = |row: &T| Value::new(&row.encode());
     let expect = if *old == T::default() { Expect::Absent } else { Expect::Value(encode(old)) };
     let action =

@@ -139,8 +139,23 @@ impl TokenTable {
         passes
     }
 
-    pub(super) fn rights_of(&self, name: &str) -> Option<Rights> {
+    pub fn rights_of(&self, name: &str) -> Option<Rights> {
         self.tokens.get(name).map(|(rights, _)| *rights)
+    }
+
+    /// Whether it has the very token that another table has under a name.
+    pub fn has_token_of(&self, other: &Self, name: &str) -> bool {
+        self.tokens.get(name).is_some_and(|own| Some(own) == other.tokens.get(name))
+    }
+
+    /// Adds a holder's token from another cluster's table, with its end and the earlier ones that still work.
+    pub fn take_from(
+        &mut self,
+        other: &Self,
+        Holder { name, rights }: &Holder,
+    ) -> Result<(), Invalid> {
+        let holder = Holder::new(name, Rights::new(rights.role(), rights.tenant())?)?;
+        self.insert(&holder, other.tokens[name].1, other.life_of(name))
     }
 
     pub(super) fn insert(

@@ -5,10 +5,10 @@
 //! 00 | y    how many parts a restore has loaded
 //! ```
 
-use tally_client::{Client, Cluster, Error, Via};
-use tally_types::{DIRECTORY_PREFIX, DataRequest, Key, Response};
+use tally_client::{Client, Error};
+use tally_types::{DIRECTORY_PREFIX, Key};
 
-use crate::access::{self, read_row, token_orders::swap};
+use crate::access::{self, read_row, token_orders::replace};
 
 /// What a row holds: whose mark it is, and the mark.
 type Stored = (u64, u64);
@@ -39,9 +39,7 @@ impl Mark {
             if value.saturating_sub(mark) < self.min_step {
                 return Ok(mark);
             }
-            let write = DataRequest::Write(swap(key.clone(), &stored, &(self.owner, value)).into());
-            let written = gateway.cluster().call(write.into(), Via::Route).await?;
-            if let Response::Written { refusal: None, .. } = written {
+            if replace(gateway, key.clone(), &stored, &(self.owner, value)).await? {
                 return Ok(value);
             }
         }

@@ -12,7 +12,7 @@ use tally_client::{Client, Cluster, Error, Via};
 use tally_ledger::{Access, Premise, actions::Operation};
 use tally_types::{
     Call, Contents, DataRequest, Failure, MAX_BACKUP_LEAD, Overload, RangeRequest, Rejection,
-    Reply, Request, Restore, Timestamp, limits::MAX_READ_AHEAD,
+    Reply, Request, Restore, limits::MAX_READ_AHEAD,
 };
 use tokio::{
     sync::{Mutex, Semaphore},
@@ -32,13 +32,13 @@ const GATE_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct WriteValidator {
     gateway: Client,
     room: Arc<Semaphore>,
-    /// The backup for which every range has been seen shut. No range is ever blank again after that.
-    shut_for: Arc<Mutex<Option<Timestamp>>>,
+    /// Whether every range has been seen shut. No range is ever blank again after that.
+    were_all_shut: Arc<Mutex<bool>>,
 }
 
 impl WriteValidator {
     pub fn new(gateway: Client) -> Self {
-        Self { gateway, room: Arc::new(Semaphore::new(MAX_LOOKUPS)), shut_for: Arc::default() }
+        Self { gateway, room: Arc::new(Semaphore::new(MAX_LOOKUPS)), were_all_shut: Arc::default() }
     }
 
     /// The same, for the session of an import.
@@ -107,7 +107,7 @@ impl WriteValidator {
         let is_repeat = call.id.is_repeat();
         caller.account_for(&mut call.request, is_repeat, &self.gateway).await.map_err(rejection)?;
         if let Request::Range(RangeRequest::Restore(step)) = &call.request {
-            self.check_step(step.contents()).await?;
+            self.check_step(step).await?;
             if let Restore::Finish(.., gaps) = &**step {
                 // The range will stamp above these.
                 let clock = self.gateway.clock().await.or(Err(Rejection::Unavailable))?;
@@ -124,34 +124,40 @@ impl WriteValidator {
 
     /// Holds a restore to the order of its steps. A range can tell only that it is blank itself, and a
     /// live cluster has blank ranges too.
-    async fn check_step(&self, contents: Contents) -> Result<(), Rejection> {
-        let backup_of = |contents: Contents| match contents {
-            Contents::Loading { backup, .. } | Contents::Restored { backup, .. } => Some(backup),
-            Contents::Blank | Contents::Written | Contents::Fenced { .. } => None,
-        };
-        let Some(backup) = backup_of(contents) else { return Ok(()) };
+    async fn check_step(&self, step: &Restore) -> Result<(), Rejection> {
         let refuse = |why: &str| Err(Rejection::Invalid(format!("restore: {why}")));
-        let mut shut_for = self.shut_for.lock().await;
-        if *shut_for == Some(backup) {
-            return Ok(());
-        }
-        if let Contents::Loading { layer: 0, .. } = contents {
+        if let (Restore::Advance(..), Some((backup, _))) = (step, step.contents().shut_for()) {
             let clock = self.gateway.clock().await.or(Err(Rejection::Unavailable))?;
             // The client has asked another clock, which may be a little ahead of this one.
-            let is_early = backup > clock.latest + 2 * MAX_BACKUP_LEAD;
-            return if is_early { refuse("the backup is from the future") } else { Ok(()) };
+            if backup > clock.latest + 2 * MAX_BACKUP_LEAD {
+                return refuse("the backup is from the future");
+            }
+        }
+        let is_past_shutting = |contents: Contents| {
+            matches!(
+                contents,
+                Contents::Loading { layer: 1.., .. }
+                    | Contents::Staged(_)
+                    | Contents::Restored { .. }
+            )
+        };
+        if !is_past_shutting(step.contents()) {
+            return Ok(());
+        }
+        let mut were_all_shut = self.were_all_shut.lock().await;
+        if *were_all_shut {
+            return Ok(());
         }
         // Once the first range is past layer zero, some node has made this check already.
-        let ranges = match self.gateway.first_contents().await.or(Err(Rejection::Unavailable))? {
-            first @ (Contents::Loading { layer: 1.., .. } | Contents::Restored { .. }) => {
-                vec![first]
+        let first = self.gateway.first_contents().await.or(Err(Rejection::Unavailable))?;
+        if !is_past_shutting(first) {
+            let ranges = self.gateway.range_contents().await.or(Err(Rejection::Unavailable))?;
+            let is_shut = |range| is_past_shutting(range) || (range == first && first.is_shut());
+            if !ranges.into_iter().all(is_shut) {
+                return refuse("not every range has been shut for this backup");
             }
-            _ => self.gateway.range_contents().await.or(Err(Rejection::Unavailable))?,
-        };
-        if ranges.into_iter().any(|range| backup_of(range) != Some(backup)) {
-            return refuse("not every range has been shut for this backup");
         }
-        *shut_for = Some(backup);
+        *were_all_shut = true;
         Ok(())
     }
 
