@@ -304,7 +304,7 @@ A case that failed was run again only to find its cause, or after a change. No f
 | 120 of the 162 black-box scenarios, with seed 20270111 | 115 passed, and **5 failed.** There was no time for the rest | 30,000 s |
 | The eight upgrades from 2fc6029d, and the runbook's test | Passed. The three upgrades from 0.1.0 and the rolling one were not run | 680 s |
 | The standard mix on 100,000 accounts, for 20 s on 2fc6029d and then for 30 s on the same disks | Verified, with 100,000 and 150,000 commits and no failure. The replicas agreed | |
-| 822 new seeds, from 70000000, in 137 mixes of flags | All passed, but [many moved no money](bugs/bug-641-seeds-without-money.md) | |
+| 822 new seeds, from 70000000, in 122 mixes of flags | All passed, but [many moved no money](bugs/bug-641-seeds-without-money.md) | |
 | After that fix, 678 new seeds from 70200000, in 113 mixes without `--cold-starts` | All passed | |
 
 A plain seed takes about 1 s of one core, one with flags about 2 s, and one with `--cold-starts` about 9 s. So 50,000 plain seeds need all 32 cores for 26 minutes.
