@@ -22,7 +22,7 @@ use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, oneshot},
 };
 
-use crate::{process::NEVER_POISONED, transit::InTransit};
+use crate::{process::NEVER_POISONED, stream_threads, transit::InTransit};
 
 const MAX_WAITING_FRAMES: usize = 1024;
 /// A frame needs another permit for each this many bytes of rows and records in its replies.
@@ -143,7 +143,13 @@ impl Inbox {
         lock(&self.sorter).sort(&mut arrival);
         let arrival = Some(arrival).filter(|it| !it.calls.is_empty());
         self.add(|Waiting { next, calls, is_woken, .. }| {
-            next.callers_runtime = Handle::try_current().ok();
+            let runtime = Handle::try_current().ok();
+            if stream_threads::is_gathering() {
+                // Other sessions' replies must not wait for it.
+                next.callers_runtime.take_if(|it| Some(it.id()) == runtime.map(|own| own.id()));
+            } else {
+                next.callers_runtime = runtime;
+            }
             calls.extend(arrival);
             *is_woken = true;
             match &mut next.call_permits {

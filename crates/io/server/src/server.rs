@@ -71,9 +71,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     let frames = process::runtime("frames", 1)?;
     let calls = process::runtime("calls", (cores / 2).clamp(2, 16))?;
     let session_threads = SessionThreads::start(cores)?;
-    let stream_threads = stream_threads::start(cores)?;
-    let threads =
-        (session_threads.clone(), stream_threads.iter().map(|it| it.handle().clone()).collect());
+    let threads = (session_threads.clone(), stream_threads::start(cores)?);
     calls.block_on(async {
         let server = Server::listen(&config, frames.handle().clone())?;
         if let Err(error) = server.serve(config, dir, boot_token, threads).await {
@@ -124,7 +122,7 @@ impl Server {
         config: Config,
         dir: Arc<DataDir>,
         boot_token: Option<TokenFile>,
-        (session_threads, stream_runtimes): (Arc<SessionThreads>, Vec<Handle>),
+        (session_threads, stream_threads): (Arc<SessionThreads>, Vec<stream_threads::Started>),
     ) -> anyhow::Result<()> {
         let inbox = Arc::new(Inbox::with_room_for(config.inbox_weight()));
         let budgets = config.budgets();
@@ -209,7 +207,7 @@ impl Server {
             upgrade.clone(),
             stop.clone(),
         );
-        let streams = StreamThreads::new(stream_runtimes, || {
+        let streams = StreamThreads::new(stream_threads, || {
             let timed = gateway.with_timeout(config.request_timeout);
             gateway::start_task(&timed, NodeId(config.id), peers.clone(), sessions.clone())
         });

@@ -11,7 +11,7 @@ mod plain_reads;
 
 use std::{
     mem,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -63,6 +63,9 @@ pub struct Window {
     slow: Arc<(Arc<SlowRequests>, Option<RequestContext>)>,
     reader: Arc<Reader>,
     weight: WindowWeight,
+    /// How many requests are in the window, and how many of them its thread has been told of.
+    requests: usize,
+    reported: usize,
     /// The window is what bounds this channel.
     sender: mpsc::UnboundedSender<Finished>,
     finished: mpsc::UnboundedReceiver<Finished>,
@@ -134,6 +137,7 @@ fn append(tag: u64, result: Result<Reply>, message: &mut Vec<u8>) {
 /// What a client has left without waiting for still counts in the metrics, once it ends.
 impl Drop for Window {
     fn drop(&mut self) {
+        self.thread.requests.fetch_sub(self.reported, Relaxed);
         if self.is_empty() {
             return;
         }
@@ -162,6 +166,8 @@ impl Window {
         let (sender, finished) = mpsc::unbounded_channel();
         Self {
             weight: api.streams.open(),
+            requests: 0,
+            reported: 0,
             slow: Arc::new((api.slow.clone(), RequestContext::current())),
             may_read: caller.role.may(rules::of_stream_call(&Call::GetAccount(Default::default()))),
             last_bytes: 0,
@@ -268,12 +274,14 @@ impl Window {
 
     fn ticket(&mut self, tag: u64, weight: usize) -> Ticket {
         self.weight.add(weight);
+        self.requests += 1;
         Ticket { tag, weight, sender: self.sender.clone() }
     }
 
     /// Waits for an answer, and returns it with whichever others are ready, as an encoded
     /// [`StreamAnswers`]. Safe to cancel.
     pub async fn answers(&mut self) -> Vec<u8> {
+        self.report_requests();
         let mut next = match self.left_over.take() {
             None => self.finished.recv().await,
             left_over => left_over,
@@ -289,6 +297,7 @@ impl Window {
                 break;
             }
             answered += weight;
+            self.requests -= 1;
             let mut conclude = |operation, start, result: Result<Reply>| {
                 counts.count(operation, now - start, result.as_ref().err());
                 append(tag, result, &mut message);
@@ -313,9 +322,16 @@ impl Window {
                 next = self.finished.try_recv().ok();
             }
         }
+        drop(counts);
         self.weight.remove(answered);
+        self.report_requests();
         self.last_bytes = message.len();
         message
+    }
+
+    fn report_requests(&mut self) {
+        let reported = mem::replace(&mut self.reported, self.requests);
+        self.thread.requests.fetch_add(self.requests.wrapping_sub(reported), Relaxed);
     }
 
     fn create_transfer(&self, transfer: Transfer, ticket: Ticket, start: Instant) {
