@@ -12,6 +12,8 @@ use tally_workload::recorder::{AccountOp, AccountOpGenerator, PaymentOpGenerator
 use super::{Latencies, MERCHANT, POCKETS, Shape, Traffic, TransferGenerator};
 use crate::{Layout, RecordingClient, Rng, ms};
 
+/// The benchmark's nearly empty accounts are neighbours, but placement soon spreads them over about ten ranges.
+const SHAPE: Shape = Shape::Pockets;
 const CROWD: u64 = 5000;
 const HOT_ACCOUNTS: u64 = 4;
 const READS_PER_TRANSFER: f64 = 14.0 / 3.0;
@@ -60,7 +62,7 @@ struct MixGenerator {
 impl Mix {
     /// Runs it. A wrong answer is a panic.
     pub fn run(&self) -> MixLatencies {
-        let (shape, rate, crowd) = (Shape::Neighbours, self.rate, CROWD);
+        let (shape, rate, crowd) = (SHAPE, self.rate, CROWD);
         let traffic = Traffic { shape, rate, millis: 0, crowd, round_trip: 2, apart: false };
         let jitter = Duration::from_micros(self.jitter);
         let mut scene = traffic.scene_in(&Layout { jitter, ..traffic.layout() });
@@ -96,8 +98,8 @@ impl Mix {
 async fn time(client: RecordingClient, transfer: Transfer) -> (Kind, Duration) {
     let start = client.runtime().time();
     let status = client.transfer(&transfer).await.expect("healthy nodes answer").status;
-    let pockets = Shape::Neighbours.account(0)..=Shape::Neighbours.account(POCKETS - 1);
-    let kind = match transfer.legs().iter().find(|leg| pockets.contains(&leg.account)) {
+    let is_pocket = |account| (0..POCKETS).any(|number| SHAPE.account(number) == account);
+    let kind = match transfer.legs().iter().find(|leg| is_pocket(leg.account)) {
         None => Kind::Bystander,
         Some(_) if transfer.legs().len() > 2 => Kind::Several,
         Some(leg) if leg.amount > 0 => Kind::Credit,
@@ -141,7 +143,7 @@ impl MixGenerator {
             _ => count = 1,
         }
         let read = self.transfers.distinct(count, anyone).into_iter();
-        let read: Vec<AccountId> = read.map(|number| Shape::Neighbours.account(number)).collect();
+        let read: Vec<AccountId> = read.map(|number| SHAPE.account(number)).collect();
         async move {
             if let Some(op) = op {
                 _ = client.run_account_op(&op).await;
