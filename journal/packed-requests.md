@@ -4,7 +4,7 @@
 as bytes. Each of the libraries' streams is served on one thread, where the gateway has a router and links of its own. What a client sends and gets is byte for byte what it was.
 
 **Status.** In use. **The generator was to halve. On a quiet machine it fell by a fifth,** from 7.7 to 8.0 cores to 6.2 at 500,000 transfers a second. The sessions' threads took 6.7 to 7.1 µs there, where they had 7.3 at 400,000.
-**The stream misses its target too:** it costs 1.48 times as much as the Rust client, and was to cost 1.3. Relays were not timed against direct sending again.
+The stream missed its target too, until [its threads let their work gather](stream-threads.md): it cost 1.48 times as much as the Rust client, and was to cost 1.3. Relays were not timed against direct sending again.
 
 **Prior art.** Late materialisation in column stores. Header prediction in TCP, where the usual case has a short path and all else goes the general way. A reactor for each thread, as in Seastar.
 
@@ -42,7 +42,7 @@ Their hottest instructions were loads from the stack, just after a request had b
 p99 was 349 ms, in a run that also lost 2.6 cores to its host. The number of senders stays.
 
 **The stream stayed dear.** Quiet, at 150,000 a second, the servers took 84.7 µs for the mix through streams, and 57 through the Rust client. The streams' threads had 28.5 of that, and the sessions' 10.6.
-The earlier ratio of 1.35 was from a crowded machine at 60,000 a second. No quiet run has the stream without these threads, so **it is not shown that they gain anything there.** Time that first.
+The earlier ratio of 1.35 was from a crowded machine at 60,000 a second. [Later runs](stream-threads.md) showed that these threads gain a sixth there, and how to make them cheaper.
 
 **Pages were at first decoded after 100 ms, however full.** A crowded generator that had fallen that far behind then spent a sixth of its time on decoding, and so fell further behind. Only nearly empty pages go that early now. The change was not timed.
 

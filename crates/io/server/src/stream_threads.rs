@@ -28,12 +28,13 @@ use crate::{process, session_threads::ConnectionRuntime};
 /// Each further thread adds a connection to every node that the gateway calls.
 const MAX_THREADS: usize = 8;
 
-/// A thread looks at its sockets this much later for each request that is under way on it. That is less than a request's
-/// work, so a client that waits for answers before it sends more can still keep the thread busy.
-const GATHERING_PER_REQUEST: Duration = Duration::from_micros(1);
+/// A thread looks at its sockets this much later for each request that is under way on it. That is a little less than
+/// a request's work, so a client that waits for answers before it sends more is not slowed by much.
+const GATHERING_PER_REQUEST: Duration = Duration::from_micros(2);
 /// A shorter sleep would cost as much as it saved, so a few requests wait for nothing.
 const MIN_GATHERING: Duration = Duration::from_micros(100);
-const MAX_GATHERING: Duration = Duration::from_millis(1);
+/// This is a node's time slot. A millisecond saved less, and was no quicker.
+const MAX_GATHERING: Duration = Duration::from_micros(1500);
 
 thread_local! {
     /// When this thread last looked at its sockets, if it is one of these threads.
@@ -135,7 +136,7 @@ mod tests {
     #[test]
     fn few_requests_wait_for_nothing_and_many_for_a_bounded_time() {
         let micros = |requests| gathering_time(requests).map(|time| time.as_micros());
-        assert_eq!([0, 99, 300, usize::MAX].map(micros), [None, None, Some(300), Some(1000)]);
+        assert_eq!([0, 49, 300, usize::MAX].map(micros), [None, None, Some(600), Some(1500)]);
     }
 
     #[tokio::test]
