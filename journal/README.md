@@ -13,7 +13,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [hot-accounts.md](hot-accounts.md): escrow, so that writes to one account run side by side
 - [convoys.md](convoys.md): who waits and who aborts when money is scarce
 - [scarce-money.md](scarce-money.md): gaps between credits, retries that keep their age, and commits that a row hears of early
-- [hostile-mix.md](hostile-mix.md): why its tail is three plain commits, and additions that settle on an implicit commit
+- [hostile-mix.md](hostile-mix.md): why its tail is three plain commits, why real nodes are slower, and additions that settle on an implicit commit
 - [holds.md](holds.md): reservations that expire with nothing running
 - [adjustments.md](adjustments.md): changing a hold that others quote, and forcing a debit past escrow
 - [sweeps.md](sweeps.md): an amount that the payer's row measures
@@ -125,6 +125,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [packets.md](packets.md): relays and pacing
 - [packed-calls.md](packed-calls.md): parcels for relayed calls, replies as bytes, and what a call costs each thread
 - [packed-requests.md](packed-requests.md): requests as bytes in the client, lists of commits, and threads for streams
+- [stream-threads.md](stream-threads.md): what the threads for streams gain, and why a busy one lets its work gather
 - [idle.md](idle.md): what a node costs when it has nothing to do
 
 **Around the core**

@@ -40,6 +40,20 @@ The first second has most of the tail, and varies more than the last two builds 
 
 My guess had been that keeping the records beside the row would be enough. It gave about 140,000 a second, until the node's thread stopped waiting for its tenures.
 
+## Its limit now
+
+On 4bfc0079, from a cold start on a quiet machine, in one run each:
+
+| Offered/s | Committed/s | p50, p99 in ms | The payer's tenure thread; its node's |
+|---|---|---|---|
+| 150,000, with LTO and 5 million accounts | All | 18, 32 | 12%; 62% |
+| 150,000, with no LTO and a million accounts, as below | All | 13.5, 23 | 9%; 81% |
+| 220,000 | 218,000 | 97, 234 | **87%**; 51% |
+| 300,000 | 216,000 | 643, 944 | 81%; 59% |
+
+So the must holds, and **the limit is one tenure's thread,** at 4 µs for a transfer. Averages over a run had shown no thread half busy, since the lease of an overloaded payer keeps moving. The last three rows' shares are of each thread's busier moments, at its 80th percentile.
+A second thread for sessions changed nothing. At 50,000 a second no function of a tenure has over 6% of its time, so the aim of 300,000 needs the records spread, or [transfers that are never objects](cheap-tenures.md#not-built).
+
 ## Two other costs of a cold start
 
 **The backfill of pointers** for [bug 201](bugs/bug-201-one-id-charged-twice.md) runs on a new cluster too, and each transfer takes a slow way in until it ends. It waited 3 s to take over from a scan that nobody had begun.
