@@ -63,6 +63,13 @@ It now also counts the pages of the files that it has been told of, and evicts o
 They are taken over after the last layer is checked and before any range opens, in one compare-and-swap of the table. The node reads the table first and the stage second, so a late call cannot bring back a token that was revoked after the opening.
 Admins' tokens are left out: an auditor writes the backups.
 
+## Checks
+
+`tests/faults/backups/standby.py` kills the follower, the nodes and the promotion under load, runs rivals, and spoils layers. Each of its four parts ends by comparing the two clusters' feeds.
+Their first runs stopped at the first layer with no reload of keys, since a node refused to sum only the newer of users' keys.
+
+`benchmarks/standby.py` times the lag and the promotion. The time that windows add to a large restore was not measured.
+
 ## What is left
 
 - A promotion reads the place. The ranges cannot take back a layer that is half loaded, and a standby is in the middle of one for some of the time, so keeping the manifest in the cluster would only have helped by luck.

@@ -18,7 +18,7 @@ A restore loads old history in up to 32 windows of time. After each it *seals* t
 
 ## Test
 
-`tests/faults/backups/restore_unarchives.py`, `a_restores_history_is_evicted_though_its_runs_also_have_rows_of_today` and `a_shut_range_archives_what_is_sealed_and_no_more_through_a_failover`.
+`tests/faults/backups/restore_unarchives.py`, `tests/faults/backups/restore_in_windows.py`, `a_restores_history_is_evicted_though_its_runs_also_have_rows_of_today` and `a_shut_range_archives_what_is_sealed_and_no_more_through_a_failover`.
 
 ## Cost
 
