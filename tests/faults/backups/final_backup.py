@@ -17,7 +17,7 @@ import time
 
 from lab import BINARY, Lab, broken, holds, transfer, undecided, until
 from steps import CONTROL, PART, Json, conclude, must
-from upsets import await_ready, insist, repeating, upset
+from upsets import await_ready, repeating, upset
 
 HAS_FAULTS = PART == "faults"
 NODES = range(1, 6 if HAS_FAULTS else 4)
@@ -128,11 +128,11 @@ def faults_of_source(lab: Lab, sealed_at: str) -> list[str]:
         for path, body in present:
             if (answer := lab.call(path, body, node=node))[1].get("code") != "fenced":
                 faults.append(f"node {node} answered {path} with {answer}")
-    if lab.call("/v1/transfers", sent)[0] != 200 or not insist(lab, "/v1/audits", {"at": sealed_at})["balanced"]:
+    if lab.call("/v1/transfers", sent)[0] != 200 or not lab.ok("/v1/audits", {"at": sealed_at})["balanced"]:
         faults.append("a retry or an audit of the past is not answered")
     if lab.call(f"/v1/accounts/1/holds/open?at={sealed_at}")[1].get("status") != "held":
         faults.append("a hold cannot be read as of the seal")
-    logged = {it["action"] for it in insist(lab, "/v1/actions?limit=1000")["actions"]}
+    logged = {it["action"] for it in lab.ok("/v1/actions?limit=1000")["actions"]}
     if not {"raise_fence", "seal_fence"} <= logged:
         faults.append(f"the action log has only {logged}")
     if lab.cli("backup", "--call-off").returncode != 3:
