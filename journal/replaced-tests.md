@@ -330,5 +330,28 @@ The second reader found that weaker, and asked for a bound for each node.
 - `agreement/compare.py` also expects `block_debits`, and compares an entry's `legs`, `reverses`, `hold` and `tags`. `outages.rs` expects an empty statement, and no longer a 404, from before an account was opened.
 - tests/runbook/lost-majority.sh (78aaf8bd): it moved a range to node 1, which has stayed decommissioned after a recovery since f7ee3771. Nothing was removed: it now also requires that the plan lists node 1, that the node is refused and logs why, then recommissions it; and it runs the feed command that verify prints.
 
-A second reader checked all but the last of these. It found the model's `ATOMIC` relaxed in every configuration, and the killed log's test no longer killing amid a file of several batches. Both are as strict as before again.
+A second reader checked all but the last of these, which was [checked later](#fences-standbys-and-events). It found the model's `ATOMIC` relaxed in every configuration, and the killed log's test no longer killing amid a file of several batches. Both are as strict as before again.
 Three stay weaker or changed: the steady path's test no longer compares the order of acknowledgements, `full_disks.py` runs with no reserve, and `stolen` got larger volumes after it had failed.
+
+## Fences, standbys and events
+
+A language model that wrote none of these changes read git's diff since 4bfc0079. The verdicts come from reading.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `cached_metadata.py` no longer counts a 429 among its 20 tries | In its set-up, yes. A node may refuse 800 MB of writes for over two seconds | Not at first: it excused reads too, and could loop for ever. Now only a write may be refused, for 30 s where it was about two. The reads and the bound on memory are as strict as they were |
+| `lost_zone_decommissioned.py` excuses three of a region's nodes in a list of six | Yes. A move within a region is listed with both its ends | Nearly. A wrong move gives the same list of six, so it is now caught only once it has finished. The reader's proposal, to excuse only two nodes of one zone, gained nothing, since any three of that region's four include such a pair |
+| `torn_survivors.py record` takes two ranges back, and not one | Yes. The first could be empty, so nothing was torn, and the cluster rightly opened | Yes. A run that tears nothing still fails |
+| The benchmark drops what it has not sent of a surge 50 ms after that ends | Yes. It took the sender's backlog for a slow recovery of the cluster | **No.** The surge may be smaller than its flag says. What is dropped is in no total, and the timeline counts it with the refusals. Times to recover from before and after this change cannot be compared |
+| The simulator opens its accounts until they are open | [Yes](bugs/bug-641-seeds-without-money.md) | Stricter. No test rests on one seed's run, and a slice of seeds must now move money |
+| `tally-sim mix` spreads its nearly empty accounts | It was kinder than real placement | It is a tool, with no verdict |
+| The conformance suite's routing client adds a call's time of waiting, and `wire.py` leaves it out before format 13 | Yes. Neither spoke its node's format | Yes |
+| The conformance suite copies a twin's ten disks at once | The copying outlasted the clients' deadlines | Yes. The freeze is shorter, but it only stages the copy |
+| The recorder counts `fenced` as a refusal | The error is new | Yes. A refused write must never take effect |
+| Bugs 453 and 469, and `sustained_reads.py 128`, go from open to fixed | | Stricter. The last has little room: 141 to 151 MiB were seen, of 153 |
+| `final_backup.py` asks node 1 once, where it kept asking any of five | Yes. Its lab may have three | Stricter |
+| A trial's load host waits for every node, and a fault can aim at the merchant | | Stricter. The wait of 180 s is now for each node |
+| New fields in literals, `Target::on`, the stream threads' set-up, and `commands_of` in the runbook's test | | No assertion changed. The specimens of stored types only gained lines |
+
+The same reader checked the last change of the section above, to `tests/runbook/lost-majority.sh`. The old test was wrong, since it used a node that rightly stays decommissioned.
+The new one keeps every check and adds four. Its other edits follow the page's headings, and a heading that matches nothing still fails.
