@@ -83,6 +83,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [the-tail.md](the-tail.md): overload, collapse, and admission control
 - [admission.md](admission.md): one admission control, with a bulkhead for each account
 - [admission-by-delay.md](admission-by-delay.md): limits that are sized by how quickly work finishes
+- [overload-ends.md](overload-ends.md): what outlasts an overload, and four remedies that stayed out
 - [hot-payers.md](hot-payers.md): a hot payer stays in one range with its records
 - [stalls.md](stalls.md): what stopped long runs for seconds
 - [one-round-of-syncs.md](one-round-of-syncs.md): telling a torn write from damage, with no second round
@@ -98,6 +99,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [cheap-entries.md](cheap-entries.md): a steady path beside raft-rs, one block of messages for each peer, and followers that rest
 - [cheap-changes.md](cheap-changes.md): one tape of redos for each range, a radix sort in the engine, and followers that apply in bulk
 - [steps-as-bytes.md](steps-as-bytes.md): prepares, votes and decisions that the node's thread only copies, and why replicas stay on it
+- [short-turns.md](short-turns.md): turns that wait for no tenure, which lower the median and not the p99
 - [long-turns.md](long-turns.md): one turn in 3 ms near the top rate, and a light cycle that stayed out
 - [light-load.md](light-load.md): packing a lightly loaded node's threads on one core, and the length of a time slot
 - [magazines.md](magazines.md): a cache of freed blocks for each thread, in front of mimalloc
