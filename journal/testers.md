@@ -214,3 +214,15 @@ These were suspected on 05fafd51, and not reproduced. None has been tried since,
 - An adjustment of a euro hold whose legs have no currency says nothing of currencies.
 - An `effective_at` of 2262-12-31 is refused with "must be from 1971 to 2262".
 - `/openapi.json` allows only strings for accounts and amounts, so the README's own requests do not fit it.
+
+## A newcomer's walk
+
+One model followed the manual before it had read any source, on debug builds of 0.2.0 from shortly before the last fixes. It ran the README's first transfer, the tutorial's 89 Python steps, the set-up of five zones with certificates,
+a webhook of its own with a takeover and a skipped event, and a standby of three nodes through a planned switch and through a disaster. Every command worked, and every answer was right.
+
+- Loopback addresses stood in for machines, plain processes for systemd, and `--source reference` and `follow` for chrony. The nodes had 512 MiB and no SQL port. The Python steps ran as a doctest. Kafka, S3 and the package were not tried.
+- The set-up used "time server", "seeds", "voter", "directory" and "root token" before defining them. The standby's page said to wait for the backup's first line, which was a warning. Both are mended.
+- A standby passes `/readyz`, and its clients get a plain `unavailable` that does not name the cause. A name's refusal of another URL path shows the same address as was given. The manual now says so.
+- `status` speaks of "lanes of timestamps", and `backup` of "versions and records", which mean nothing to a new operator. Those are unchanged.
+
+The manual was to be halved, and went only from about 70,400 words to 68,000. What was said twice is gone, and so are finer rules that the modules' comments or [the journal](lost-disks.md#the-finer-rules) have. Nearly every sentence that is left states a rule, a limit or a step.
