@@ -86,3 +86,38 @@ disk emptied at the same time and the rest down, the old group can rise. That is
 
 I guessed wrong twice. I took this for a question about votes, and patched the quorum rule three times, when the node had lost a
 fact and the cure was to give it back. Then I gave it back only to nodes that knew they had lost something.
+
+## The finer rules
+
+[The contributors' page](../docs/contributors/lost-disks.md) has the main rules, and defines these terms. The following are of format 13, and matter only to someone who changes that code.
+
+**Boot tokens.** Each token also passes on the count of the last earlier store that a leader vouched for in this boot, so an image that was found out is found out again.
+And if the last store that a leader vouched for is of another lineage, and of no lower generation than the disk's last such store, it has taken the disk's place, so the disk is known to have forgotten. Otherwise the token of another store proves nothing.
+
+**Marks.** The log's count rises twice a second, and ten times a second under load. The log lists its last 32 runs, and first forgets those whose marks nobody holds, such as the runs of a crash loop.
+A peer keeps, in its own log, a mark from the last run that a leader vouched for.
+
+**When a lost mark no longer counts.** A lost mark no longer counts once leaders have confirmed all of the store's replicas since the rollback, each in a range of three
+voters or more. Others may then have been lost in their turn, so a new id could stop a range for good. Only a later *run* shows
+that: the current one, or one that the log lists after the mark's. Counts do not, since two copies of a volume each count for themselves.
+
+**An old store that still runs.** A leader ignores the promises and acknowledgements of a process whose store it has replaced, and tells it so. While a range has a store to admit, each answer to a heartbeat says whether the follower's log has
+every member's newest generation. Only such answers let the leader vouch, or give a lease to a leader on a new store.
+
+**Clusters of format 9.** A cluster of format 9 keeps its name, which another may share. Its id is the time of its founding, and stores with different ids exchange nothing. An empty store takes the first id that it hears.
+
+**When an order that presumes a node lost ends.** The order ends in each range that admits a store on which the node has returned, and in all if a further order is given after that return. That store counts as it would have with no order.
+
+**When a restarted node is ready.** All of these must hold:
+
+1. The node has caught up in every range in which it has a voting replica. If it has never been ready on
+   this store, it has also caught up in every range whose keys have been on each of the directory's lists for it.
+2. For half a second, no leader has sent a heartbeat for a voter that the node lacks.
+3. The node has recorded whether it belongs to the directory's range.
+4. It is not receiving a *rescue*: a snapshot from a replica that has no leader.
+5. None of its ranges waits to be [adopted](../docs/contributors/lost-disks.md#founding) or [verified](../docs/contributors/lost-disks.md#a-lost-majority).
+6. It keeps no replica that has [diverged](../docs/contributors/lost-disks.md#disks-from-a-copy-of-the-cluster) from its leader.
+7. The node is otherwise able to serve, and hears from at least one of its ranges' leaders.
+
+**Strangers.** A node that is shown a mark which it never made records the peer as a *stranger*, until leaders have confirmed all of that peer's replicas. It does not vote for a stranger that has applied an era which it has not.
+A replica that is older than the listed eras gets a snapshot before a leader vouches for it. A diverged one stays doubted, and rescues nobody.
