@@ -49,7 +49,7 @@ The first range decides between a seal and a call-off. Each call-off begins a ne
 The first layer is the proof that the place works. A probe file would have shown only that it can be written, and not that the chain is whole and of these books. It also keeps a full backup out of the downtime.
 The last layer is empty, and comes after the seal. So no follower's layer is newer, and every cursor and timestamp that the source gave out is one that the successor accepts.
 
-A sealed cluster that went on backing up would hide its successor's layers in the same place, since a restore takes the newest. So a follower ends at the final layer, and no backup of such a cluster goes behind another cluster's.
+A sealed cluster that went on backing up would hide its successor's layers in the same place, since a restore takes the newest. So a follower ends at the final layer, and such a cluster [adds nothing](bugs/bug-702-fenced-source-hides-its-successor.md) to a place that has its final backup.
 
 ## Cost
 

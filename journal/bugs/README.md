@@ -125,6 +125,9 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [396](bug-396-late-part-of-a-backup.md): a part could land in a backup's folder after the backup had failed
 - [445](bug-445-mistyped-place.md): a backup to a mistyped place was saved under the current folder
 - [494](bug-494-parents-cursor-skips-actions.md): a parent's cursor skipped what a restored cluster had logged while blank
+- [700](bug-700-promotion-passes-a-lost-manifest.md): a promotion passed over a saved layer that had lost its manifest
+- [701](bug-701-sealed-source-refuses-reads.md): a sealed source refused two reads of the past
+- [702](bug-702-fenced-source-hides-its-successor.md): a fenced source's full backup hid its successor's
 
 ## The archive
 

@@ -32,6 +32,7 @@ The gate cannot tell whether the lost row was an import's or the clients'. So bo
 A node whose books have a gap and no row scans one page of accounts, once.
 
 If the survivors died in the cluster's first second, the cut is an estimate from before the books began, and the gate still opens.
+Books of format 9 can have such a cut too, with every account in the gap and no row. Nothing that survives says which release began the books, so shutting the one would shut the other.
 
 ## Test
 

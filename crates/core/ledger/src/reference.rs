@@ -7,7 +7,12 @@ use crate::{AsOf, Error, Reference, TransferKey, keys};
 impl Reference {
     /// The request that asks what has this reference.
     pub fn request(&self) -> Request {
-        DataRequest::Read { key: keys::reference(self), when: When::Now }.into()
+        self.request_as_of(When::Now)
+    }
+
+    /// The same for any moment.
+    pub fn request_as_of(&self, when: When) -> Request {
+        DataRequest::Read { key: keys::reference(self), when }.into()
     }
 
     /// Reads the answer to [`Self::request`]: the transfer or hold that has committed with it.

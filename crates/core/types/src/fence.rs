@@ -99,6 +99,8 @@ impl fmt::Display for Fenced {
 
 /// The first bytes of the keys of the action log, and of what the nodes note about the books, such as their calendar.
 const NOTE_PREFIXES: [u8; 3] = [5, 12, 13];
+/// The first byte of the keys of the corrections to format 9's dated entries, and of the accounts' marks that they have some.
+const CORRECTION_PREFIX: u8 = 11;
 
 /// Whether the row at `key` is one that the nodes keep about the books, and that no client's request makes.
 pub fn is_note(key: &[u8]) -> bool {
@@ -114,13 +116,14 @@ impl DataRequest {
             Self::Commit(_) | Self::Find(_) => true,
             Self::Write(_) => false,
             _ if matches!(self.when(), When::At(at) if at <= sealed_at) => true,
-            // A read of the past needs the notes, and an account's mark of dated entries from format 9.
+            // A read of the past needs the notes, and the corrections, which are written later than what they correct.
             Self::Read { key, .. } | Self::History { key, .. } | Self::HistoryAfter { key, .. } => {
-                is_note(key) || (key.len() == 9 && key[0] == 11)
+                is_note(key) || (key.len() == 9 && key[0] == CORRECTION_PREFIX)
             }
             Self::Scan { span, kind, .. } => {
                 let covers = |notes: Span| notes.start <= span.start && span.end <= notes.end;
-                kind.is_checksum() || NOTE_PREFIXES.map(Span::of_prefix).into_iter().any(covers)
+                let prefixes = NOTE_PREFIXES.into_iter().chain([CORRECTION_PREFIX]);
+                kind.is_checksum() || prefixes.map(Span::of_prefix).any(covers)
             }
         }
     }

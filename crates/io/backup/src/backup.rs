@@ -251,6 +251,11 @@ impl<'a> Series<'a> {
             }
         };
 
+        // A rival may have saved its final backup meanwhile, and a successor have opened from that.
+        if let Some(ended) = self.saved_final().await.transpose() {
+            repository.discard(claim).await;
+            return Ok(ended?.summary());
+        }
         let (at, name) = (manifest.timestamp, Manifest::name(manifest.timestamp));
         if let Err(error) = repository.write(&name, manifest.encode()).await {
             repository.abandon(claim).await;
@@ -268,22 +273,22 @@ impl<'a> Series<'a> {
         Ok(summary)
     }
 
-    /// The final backup that a sealed cluster has left there already, if no other is needed. A restore takes
+    /// The final backup that a sealed cluster has left there already. A restore takes
     /// the newest backup, so such a cluster must add none once its successor may be using the place.
     async fn saved_final(&self) -> Result<Option<Arc<Manifest>>> {
         let Some(sealed_at) = self.sealed_at else { return Ok(None) };
         let (mut catalog, mut saved) = (Catalog::read(self.repository).await?, None);
         for backup in catalog.backups.clone().into_iter().take_while(|it| *it > sealed_at) {
-            match catalog.manifest(backup).await {
-                Ok(Some(it)) if !it.is_of(&self.books) => return Err(Error::Superseded(backup)),
-                Ok(found) => saved = saved.or(found),
-                Err(Error::Damaged { .. }) => {}
-                Err(error) => return Err(error),
+            match catalog.manifest_unless_unfinished(backup).await? {
+                Some(it) if !it.is_of(&self.books) => return Err(Error::Superseded(backup)),
+                found => saved = saved.or(found),
             }
         }
-        let Some(saved) = saved.filter(|it| it.is_final && self.kind != Kind::Full) else {
-            return Ok(None);
-        };
+        let Some(saved) = saved.filter(|it| it.is_final) else { return Ok(None) };
+        // Whoever is told of a new full backup may delete the older ones, on which this one rests.
+        if self.kind == Kind::Full {
+            return Err(Error::FinalIsThere(saved.timestamp));
+        }
         self.check_files(&saved).await.map(|_| Some(saved))
     }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::join_all;
-use tally_types::Timestamp;
+use tally_types::{Gap, NameHash, Timestamp};
 
 use crate::{
     Error, Progress, Repository, Result, damaged,
@@ -171,20 +171,62 @@ impl<'a> Catalog<'a> {
                 self.manifest(backup).await?.ok_or(Error::Unfinished(backup))?;
             }
             if let Some(top) = self.manifest_of_the_books(backup).await? {
+                self.refuse_hidden_successor(&top).await?;
                 return self.chain_under(top).await;
             }
         }
         Err(Error::NoBackup)
     }
 
-    /// The chain of the newest backup that has a manifest.
+    /// The chain of the newest backup that was finished. It passes over any that is under way, or was when its job died.
     pub async fn last_complete(&mut self) -> Result<Chain> {
         for backup in self.backups.clone() {
-            if let Some(top) = self.manifest_of_the_books(backup).await? {
+            if self.manifest_unless_unfinished(backup).await?.is_some()
+                && let Some(top) = self.manifest_of_the_books(backup).await?
+            {
+                self.refuse_hidden_successor(&top).await?;
                 return self.chain_under(top).await;
             }
         }
         Err(Error::NoBackup)
+    }
+
+    /// As [`Self::manifest`], but fails if the backup was saved and has lost its manifest since.
+    pub async fn manifest_unless_unfinished(
+        &mut self,
+        backup: Timestamp,
+    ) -> Result<Option<Arc<Manifest>>> {
+        let found = self.manifest(backup).await?;
+        if found.is_some() || !self.repository.looks_saved(backup).await? {
+            return Ok(found);
+        }
+        // It may have been finished just now.
+        self.manifests.remove(&backup);
+        self.manifest(backup)
+            .await?
+            .map(Some)
+            .ok_or_else(|| damaged(Manifest::name(backup), "is missing"))
+    }
+
+    /// A fenced cluster cannot tell whose an unfinished backup is. So its final one can be newer than a backup of
+    /// the cluster that took over, and yet have less.
+    async fn refuse_hidden_successor(&mut self, top: &Manifest) -> Result<()> {
+        let Some(cluster) = top.cluster.as_ref().filter(|_| top.is_final) else { return Ok(()) };
+        let leads_on = |gap: &Gap| gap.parent == NameHash::of(cluster) && !top.gaps.contains(gap);
+        for backup in self.backups.clone().into_iter().filter(|it| *it < top.timestamp) {
+            match self.manifest(backup).await {
+                Ok(Some(it)) if it.gaps.iter().any(leads_on) && it.cluster != top.cluster => {
+                    return Err(Error::HiddenSuccessor {
+                        newest: top.timestamp,
+                        successor: backup,
+                    });
+                }
+                Ok(Some(it)) if !it.is_final => break,
+                Ok(_) | Err(Error::Damaged { .. } | Error::Format(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
     }
 
     pub async fn chain(&mut self, top: Timestamp) -> Result<Chain> {
@@ -226,8 +268,6 @@ impl<'a> Catalog<'a> {
 
 #[cfg(test)]
 mod tests {
-    use tally_types::{Gap, NameHash};
-
     use super::*;
 
     struct Silent;

@@ -134,6 +134,14 @@ impl Repository {
         Ok(!has_manifest && names.any(|name| name.ends_with(FOLLOWER) || name.ends_with(ABANDONED)))
     }
 
+    /// Whether a folder has files, and no sign of a job. A job gives up its claim only once it has saved the
+    /// backup or deleted it.
+    pub(crate) async fn looks_saved(&self, backup: Timestamp) -> Result<bool> {
+        let files = files_in(&self.bucket, backup).await?;
+        let is_of_a_job = |name: &String| name.contains(CLAIM) || name.ends_with(ABANDONED);
+        Ok(!files.is_empty() && !files.keys().any(is_of_a_job))
+    }
+
     /// The files that a killed process left in a directory as `NAME#1`, which the store does not list:
     /// the name that each was to get, and its path.
     fn half_written(&self, backup: Timestamp) -> impl Iterator<Item = (String, PathBuf)> {

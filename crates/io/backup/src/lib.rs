@@ -228,6 +228,16 @@ pub enum Error {
          would hide it; back up to another place"
     )]
     Superseded(Timestamp),
+    #[error(
+        "this cluster is fenced, and its final backup {0} is there already. A newer one could hide \
+         those of the cluster that takes over; back up to another place"
+    )]
+    FinalIsThere(Timestamp),
+    #[error(
+        "the newest backup, {newest}, is of a fenced cluster, and backup {successor} is of one that \
+         went on from its books; --at chooses between them"
+    )]
+    HiddenSuccessor { newest: Timestamp, successor: Timestamp },
     #[error("the tokens could not be read, since the directory does not answer")]
     NoTokens,
     #[error(

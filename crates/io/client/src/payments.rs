@@ -7,7 +7,7 @@ use tally_ledger::{
     Account, AccountId, AsOf, AtomicBatch, Error, HoldEnding, HoldState, Invalid, Placed, Receipt,
     Reference, Status, Transfer, TransferId, TransferKey, keys, pointer,
 };
-use tally_types::{Denial, Head, Position, Response, Timestamp, When};
+use tally_types::{Denial, Fenced, Head, Position, Response, Timestamp, When};
 
 use crate::{
     Client, Cluster, calendar,
@@ -123,7 +123,15 @@ impl<C: Cluster> Client<C> {
         &self,
         reference: &Reference,
     ) -> Result<AsOf<Option<TransferKey>>, Error> {
-        Reference::owner(self.call(reference.request()).await?)
+        match self.call(reference.request()).await {
+            // A reference keeps its owner. But one that is free here may be taken in the cluster that took over.
+            Err(fenced @ Error::Fenced(Fenced { sealed_at: Some(end) })) => {
+                let owner =
+                    Reference::owner(self.call(reference.request_as_of(When::At(end))).await?)?;
+                if owner.value.is_some() { Ok(owner) } else { Err(fenced) }
+            }
+            response => Reference::owner(response?),
+        }
     }
 
     /// Looks a transfer up under any account that it debits. `None` says that it has no outcome yet, not that it never will. A hold
