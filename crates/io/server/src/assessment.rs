@@ -40,8 +40,7 @@ pub struct Assessment {
     pub hazards: Vec<String>,
     /// What to do, if some ranges have lost their majority.
     pub advice: Option<String>,
-    /// What is worth a look, but leaves the cluster well: a sealed fence, mixed releases, and doubts of the table of regions.
-    /// What is worth a look, but leaves the cluster well: being a standby, mixed releases, and doubts of the table of regions.
+    /// What is worth a look, but leaves the cluster well: a sealed fence, being a standby, mixed releases, and doubts of the table of regions.
     pub notes: Vec<String>,
 }
 
