@@ -38,7 +38,7 @@ def main() -> None:
         lab.cli("bench", *load, "--seconds", 1).check_returncode()
         surge = SURGE_S + AFTER_S - 1 if CONTROL else SURGE_S
         lengths = ["--warmup", surge, "--seconds", SURGE_S + AFTER_S - surge]
-        bench = pool.submit(lab.cli, "bench", *load, "--surge", SURGE, *lengths)
+        bench = pool.submit(lambda: lab.cli("bench", *load, "--surge", SURGE, *lengths))
         time.sleep(SURGE_S - SLOW_FOR_S)
         delay_syncs(lab, "400ms")
         time.sleep(SLOW_FOR_S)
