@@ -86,6 +86,7 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [439](bug-439-pointer-before-its-decline.md): an import stopped for good at a pointer whose decline had not been sent
 - [496](bug-496-retry-during-import.md): during an import, the retry of an old decline moved money
 - [665](bug-665-recovery-loses-the-import-row.md): a recovery that lost an import's first row let clients in
+- [666](bug-666-recovery-from-the-first-second.md): a recovery from a cluster's first second lets clients into a part of an import
 
 ## Backups and restores
 
@@ -128,6 +129,7 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [700](bug-700-promotion-passes-a-lost-manifest.md): a promotion passed over a saved layer that had lost its manifest
 - [701](bug-701-sealed-source-refuses-reads.md): a sealed source refused two reads of the past
 - [702](bug-702-fenced-source-hides-its-successor.md): a fenced source's full backup hid its successor's
+- [703](bug-703-standby-takes-the-fenced-source.md): a standby takes a fenced source's backup over its successor's
 
 ## The archive
 

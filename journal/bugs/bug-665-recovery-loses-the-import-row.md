@@ -31,7 +31,7 @@ and every account was last written in a gap. It then stays shut, and the node lo
 The gate cannot tell whether the lost row was an import's or the clients'. So books whose whole life lies after a recovery's cut stay shut too, and must be moved with an export.
 A node whose books have a gap and no row scans one page of accounts, once.
 
-If the survivors died in the cluster's first second, the cut is an estimate from before the books began, and the gate still opens.
+If the survivors died in the cluster's first second, the cut is an estimate from before the books began, and the gate still opens. That is [bug 666](bug-666-recovery-from-the-first-second.md).
 Books of format 9 can have such a cut too, with every account in the gap and no row. Nothing that survives says which release began the books, so shutting the one would shut the other.
 
 ## Test
