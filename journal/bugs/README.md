@@ -443,6 +443,7 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [433](bug-433-stopped-batch-hides-a-commit.md): a stopped ordered batch said that a committed payment was not sent
 - [442](bug-442-blank-cluster-holds-its-write.md): a blank cluster can hold its first write for as long as two nodes are down
 - [468](bug-468-class-total-by-date.md): an audit by prefix and business date timed out on a large class
+- [642](bug-642-oldest-first-at-a-split.md): a statement read oldest first takes about a hundred reads to pass a split in its account's history (open)
 - [469](bug-469-named-leg-currency.md): a leg that named a euro account, with no currency, was declined for good
 
 ## Ranges, leases, clocks and placement
