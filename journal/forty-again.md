@@ -91,3 +91,30 @@ Once relays are late, routers go round them, which adds links and packets. The c
 A third of one such machine's time was in one binary search, which went through all later routes whenever it was given a range's own start. It now compares only those whose first 16 bytes tie. Why the probes went on is not known: with 30 nodes on one machine, a thread of 200 clients that was nearly frozen for 7 s recovered at once.
 
 The trial took 22 minutes and 144 core-hours. Four of those minutes went on waiting for one overloaded run to settle its doubts.
+
+## The second trial
+
+The build was 717fa272, with no patch. [The manual](../docs/measurements/scale.md) has its figures. It took 32 minutes and 210 core-hours.
+The hosts took 1.6 cores from the median machine, which is four times as much as in the first trial. So the two cannot be compared, and a slower build is not ruled out, though a transfer took 91 µs against 94.
+
+**Five minutes held, and the start did not.** The first trial's cold start had failed nothing. This one failed 988,000 transfers in 11 s, while ranges split and 220 leases moved.
+
+**The third guess was right after all, under faults.** With ε at 250 ms, 562,000 refusals were for `crowded_account`, and the merchant's node refused 276,000 calls from its queue. Commit wait is meant to count against no window, and at half the rate it failed nothing. The cause was not looked for.
+After the pause, nearly all refusals came from one other node's queue, probably the merchant's next leaseholder.
+
+**Placement does not hold still on such hosts.** In the five minutes, 357 ranges saw 285 leases leave slow nodes and 346 move for load. Nothing failed for it. With 6,000 ranges it moved about 130 a second, and elections moved more.
+
+**Six thousand ranges were never run before, and cost more than the target allows.** At 300,000 a second the node's thread took 100 µs a transfer, against 52 with 390 ranges in the run with faults. Its profile is flat: the replicas' and groups' steps lead it, at 2 to 4% each.
+On the tenures' threads a quarter went on looking for ids, in books that had 400 million by then. Both runs followed an overload, so they may overstate the cost.
+
+**Uniform transfers grew only 1.7 times.** I ran the forty after three long runs and the ten on new books, which was a mistake of order. Some machine of forty was always short of four cores.
+
+**The cheaper search did not save 400 nodes.** At 25,000 a second the clients still sent 11.7 million probes, and the tunnels filled. Links sent every 10 ms, which is the most that the setting allows, and not 15. So the search's own gain is not measured, beyond a test that counts its comparisons.
+
+## What is left
+
+- Routers answer lateness with more packets: they go round relays, ping, and probe. Where the network is the limit, that makes a collapse of an overload.
+- A load thread with a hundred clients can stay stuck in probes. Its cause is not known.
+- A replica costs the node's thread too much for 6,000 busy ranges on forty nodes.
+- Not run: 2fc6029d on the same machines, a standard mix above 600,000 a second, and 5,000 clients with connections of their own.
+- Not run on one machine: the moves of forty calm or stalling nodes over five minutes. Two runs of ten nodes that were meant to force relays relayed nothing, so that cost is not measured either.

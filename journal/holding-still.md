@@ -116,7 +116,7 @@ That is far less gain than the toy's. I suppose that the moves outlasted the spl
 ## On busy hosts
 
 Forty separate machines lost a core each to their hosts, and a few lost four at any time. Nodes really were slow in turn, at times over ten a minute. At 600,000 transfers a second, 12 to 25 leases moved each second, two thirds of them for load.
-The merchant's lease hopped round its cell, and each hop cost seconds of refusals. Both cures have run only in the toy.
+The merchant's lease hopped round its cell, and each hop cost seconds of refusals. Both cures were tuned in the toy. With them, [forty machines](forty-again.md) moved about two leases a second or fewer at that rate.
 
 **The merchant stays.** Its lease no longer moves for load, except to a larger node or with its range to another cell. It stays 15 s on a node that seems slow, since taking it may be the cause.
 Where each new leaseholder is held up for 4 s, it moved 60 times in a minute, and now moves once.

@@ -2,7 +2,7 @@
 
 **Decision.** A successor inherits locks without sorting them into trees, and asks about them in turns. Sweeps pass over the intents that have their decisions. A row that still settles keeps the node's memory for its pile, however far it lags.
 
-**Status.** In use. It follows [frozen-payers.md](frozen-payers.md).
+**Status.** In use. It follows [frozen-payers.md](frozen-payers.md). With it, [forty machines](forty-again.md) carried 600,000 transfers a second.
 
 ## The problem
 

@@ -66,7 +66,7 @@ The forty then refused for `node_queue` and `engine_backlog`, with the median no
 3. The new holder's main thread goes to 85 or 90% while its tenure threads idle, and it loses all its leases. In the worst run that happened to two nodes in turn, and the merchant's lease went round three. One such node's profile was led by `memmove`, `Tenure::sweep` and page faults.
 4. Meanwhile the coordinators seem to fill with transfers to the merchant, since the others stop too. For 12 s the cluster committed 20,000 to 310,000 a second.
 
-This is read from samples 2 s apart, and was not staged. [Placement](holding-still.md) and the tenure's handling of a pile were changed because of it, and **those changes have not run on separate machines.**
+This is read from samples 2 s apart, and was not staged. [Placement](holding-still.md) and the tenure's handling of a pile were changed because of it, and [a later trial](forty-again.md) ran those changes.
 
 **The hosts do seem to decide the p99.** Some machine was always short of four cores. Even at 300,000 a second no second had a p99 under 100 ms, and `replication` was 31 ms of a mean of 33. A log write took 2.2 ms.
 
