@@ -177,6 +177,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [where-the-time-goes.md](where-the-time-goes.md): the main job against the hardware's limit
 - [the-second-table.md](the-second-table.md): the same after the new log, engine and turns, with each change's gain
 - [the-third-table.md](the-third-table.md): the same after lists of commits, tapes and long turns
+- [the-fourth-table.md](the-fourth-table.md): the limit above 500,000 a second, and the first times of statements, limits, events and a standby
 - [earlier-benchmarks.md](earlier-benchmarks.md): what the manual reported before that, with the costs of the archive, TLS and ids
 - [benchmark-history.md](benchmark-history.md): five nodes, from the first commit that did the whole job
 - [forty-machines.md](forty-machines.md): what ten separate machines showed, and the questions left for forty

@@ -60,7 +60,7 @@ These builds had no LTO. Each row is one run of 10 to 20 s, on one of two hosts,
 
 ## The other rows
 
-[The manual](../docs/measurements/benchmarks.md#other-loads-and-faults) has them. The rows of 640 ranges, one payer and one payee are of 854b38cf, and the rest of 90125bd5. The wide clock, the surge, the hostile mix and 200,000 a second had 1.1 to 2.2 cores of steal.
+The manual had them until [the fourth table](the-fourth-table.md). The rows of 640 ranges, one payer and one payee are of 854b38cf, and the rest of 90125bd5. The wide clock, the surge, the hostile mix and 200,000 a second had 1.1 to 2.2 cores of steal.
 
 - **640 ranges** took 112 µs against 88, and the node's thread was 93% busy. An earlier run, of 140b3681, had a p99 of 41 ms.
 - **The stream** took 84.7 µs against 57.2, and its own threads had 28.5 of them.
