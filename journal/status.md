@@ -7,40 +7,43 @@ All testers, fixers and reviewers named here are language models. [The known iss
 
 [The changelog](../CHANGELOG.md#020) has what is built. Format 13 is not released, so its types may still change.
 
-**The number.** [The third table](the-third-table.md) has it, for five nodes on one machine. 68362ba6 held 500,000 transfers a second in three minutes that alternated with 2fc6029d, and then for 100 million transfers, at a commit p99 of 38 to 43 ms.
-The targets of 500,000 a second, 34 µs and 240 bytes are met. No higher rate of that build was run.
+**Two wrong answers are open:** [666](bugs/bug-666-recovery-from-the-first-second.md) and [703](bugs/bug-703-standby-takes-the-fenced-source.md). Both were staged after the last change to the code, and each entry has a design for its fix. They come before all else.
 
-**Separate machines.** [Ten and then forty](../docs/measurements/scale.md) ran 6fed48ff. Uniform transfers grew 3.3 times, to 3.1 million a second. The standard mix failed 10 to 42% of 600,000 a second, and no run had a p99 within 50 ms, on hosts that took a core from the median machine.
-The merchant's lease moved with its pile of intents, and each new holder lost all its leases. Changes to [the pile](merchants-pile.md), [placement](holding-still.md) and relays followed, and none has run on separate machines.
-Direct sending failed far less than relays at that rate, and relays are still the default above 25 nodes. 400 nodes on forty machines failed 71% of 150,000 a second. 400 separate machines were not tried.
+**The number.** 68362ba6 held 500,000 transfers a second at a commit p99 of 38 to 43 ms, over 100 million transfers too ([the third table](the-third-table.md)). Nothing since has made the standard mix faster.
+bc9959f7, the present code, was not run at that rate. At 600,000 it refused nothing, with a p99 of 46, 53 and 48 ms in three minutes, and 77 ms over 100 million transfers ([the fourth table](the-fourth-table.md)).
 
-**Missed, or not measured,** in single runs:
+**Separate machines.** Forty carried 600,000 a second of the standard mix for five minutes with no failure, after a warm-up that failed 988,000 transfers. 400 separate machines were not tried.
 
-| Target | Result |
+**Missed.** [The benchmarks](../docs/measurements/benchmarks.md) and [the page on scale](../docs/measurements/scale.md) have the figures, most from single runs.
+
+| Target | What is known of the cause |
 |---|---|
-| The hostile mix within 50 ms | 124 and 137 ms, which is worse than the 102 before. Its bursts wait for locks ([hostile-mix.md](hostile-mix.md)) |
-| 1.5 cores at 5,000 a second | 2.2 to 2.7 |
-| The stream at 1.3 times the Rust client's CPU | 1.48. No run shows that its new threads gain anything |
-| Back within 50 ms two seconds after an overload | About 4 s |
-| Cold rows at a quarter of the cost | 0.43 with preloading, as before |
-| One payer at 300,000 a second, which is the aim | 170,000, with no thread over half busy |
-| Relays against direct sending; moves on forty real nodes, calm or stalling; 6,000 ranges; statements; daily limits | Not timed. A statement by business date took 33 ms on a debug build, where 20 are allowed |
+| The hostile mix's p99 | A debit of a nearly empty account takes three or four rounds. [Twelve variants](hostile-mix.md) did not mend that |
+| The cores at 5,000 a second | Wake-ups of threads, for the most part |
+| Cold rows; ε = 250 ms, by 1 ms | Not worked on again |
+| Daily limits; statements by business date; events to Kafka | Not profiled |
+| On forty machines: the p99, the CPU, and faults at the full rate | Busy hosts, and nine hops for a commit ([forty-again.md](forty-again.md)) |
+| Forty machines at three times ten | Met once, and then missed with older books and more steal. A regression is not ruled out |
+| 6,000 ranges | The node's one thread fills |
+| 400 nodes on forty machines | Their packets fill the tunnels, and retries add more |
+| A manual of half the words | It has about 68,000, which is more than before the new features |
 
-Most of the changes to speed were not timed singly on a quiet machine. Their entries have counts and profiles instead.
+**Not measured:** forced relays on ten nodes, moves on forty calm or stalling nodes, the standard mix with limits against before, recovery after an outage on few cores, and 2fc6029d beside the last trial. Most changes to speed were never timed singly three times.
 
-**Not built yet,** in the order planned:
+**Not built:** who paid; SQL's slow reads; fewer hand-overs between threads; replicas on workers; combined credits. On two cores, 2 of 24 overloads [went on for 4 to 5 s](overload-ends.md) after their cause, and no remedy showed a gain.
 
-1. Speed and scale: the rows above. No hand-over between threads has been removed, replicas still share the node's thread, and credits are not combined. The generator takes 6.2 cores, and was not halved.
-2. Trouble that ends with its cause, a restore that fits, the standby, and events.
-3. Who paid, and SQL's slow reads.
-4. The manual has its new shape, but is far from half its words.
+**The three changes that should gain the most,** by our reading of the profiles:
+
+1. Take the work for each replica off the node's one thread. It limits 6,000 ranges, and so the 3 TB.
+2. Make a lease's move or a split cheap for its range. At 600,000 a second, the only seconds over 50 ms in a traced run were those with one.
+3. Send fewer packets and fewer retries in large clusters, which is what stopped 400 nodes.
 
 **Built, and not shown to work:**
 
 - The times of `make build`, `make demo` and the gate on a new machine. `make build` [may miss its ten minutes](build-and-gate.md#keeping-sql-out-of-lto), and its new linker's effect on transfers is not measured.
 - The nightly workflow has never run. Nor have Docker, a real kubelet, systemd, Grafana, the Dockerfile's stage that compiles, or an optimised `cargo install`. [The packages' entry](packages-and-pods.md) says what stood in for them.
-- `make upgrade` has not run as a whole. Its rolling case passed once, on debug builds from before the last merges. Its three cases that start from 0.1.0 have not run on the new log.
-- The check of a billion answers in two minutes is extrapolated from [a smaller one](shared-check.md).
+- `make upgrade` has not run as a whole. Its rolling case passed once, on debug builds that are now old.
+- The standby was tried only on small books. The simulator's random seeds raise no fence and deliver no events. No tester has met a fence through SQL, S3 or three of the libraries.
 - That a frozen coordinator gets no credits refused is shown only in the simulator. On 25 real nodes the old build refused none either, at the rates that one machine bears.
 - The trial balance was timed up to a million accounts. The engine was run to 150 million transfers, and its changes' effect on snapshots, repair, the archive and small nodes' memory is not measured.
 - Several new Rust tests were never seen to fail without their fixes, among them those of bugs 451 to 465, 493 and the rest of 364. Scripts on real processes showed those bugs, and no longer do.
@@ -58,7 +61,9 @@ Most of the changes to speed were not timed singly on a quiet machine. Their ent
 - In one of 14 runs with injected full disks, three reads were `overloaded`, for no known cause. While another program keeps taking freed space, a rebooted node does not serve. Full disks were not tried on XFS or ZFS, with quotas, or for hours.
 - `presume-lost` was timed only on tiny books. The model of five voters with an order and a lost disk did not finish. The order's entry in the action log is lost if every holder dies before the directory serves.
 - Separate orders that presume three of five nodes lost each succeed, and nothing serves.
-- From reading: a recovery that loses the first row of an unfinished import would leave clients unblocked. One attempt to stage it stayed shut.
+- A standby passes `/readyz`, and its clients get a bare `unavailable`. A promotion lists expired tokens as taken over.
+- Once in 53 foundings on a busy machine, five nodes were not ready within 60 s. One deliverer of events died of a SIGHUP whose sender was not found.
+- `benchmarks/events.py` takes a permitted repeat for an error, unless it has [this patch](patches/benchmark-rows.patch).
 - A daily limit counts only the debits since it was set.
 - A leaver now drops its replicas before it is refused. The 121 world seeds, of which two showed that fault, were not run again.
 - Few seeds reach long turns, and the simulator's check of formats does not see what is encoded by hand.
@@ -66,7 +71,7 @@ Most of the changes to speed were not timed singly on a quiet machine. Their ent
 - A merchant's lease has never moved with over 180,000 intents waiting. No unit test has a slow reader with a backlog of packed replies.
 - Three ported tests of the log are [weaker than they were](own-log.md#a-second-readers-check).
 - The test of a damaged level of ids now covers only merged epochs, and the test of disks' marks has lost its case of one that is too old. The rolling upgrade runs the standard load, and no longer the hostile one.
-- `range verify` once exited with 3 after a recovery, while replicas were moving, and its verdict was not kept. The same disks then agreed. Its table still prints `\u000a` between checksums.
+- `range verify` once exited with 3 after a recovery, while replicas were moving, and its verdict was not kept. The same disks then agreed.
 - The active format, tokens' expiry and the time zone have had no independent attempt to break them. The engine, parcels and the codec were only read for that.
 
 **Earlier leads,** all from reading:
@@ -86,19 +91,31 @@ Most of the changes to speed were not timed singly on a quiet machine. Their ent
 
 ## The latest checks
 
-The product's code was last changed in 68362ba6.
+The product's code was last changed in bc9959f7. **The long suites did not all pass at their first run.** They were run beside each other and beside the gate, which was a mistake: the load average reached 700, and hundreds of threads waited for the one disk.
 
-| Check | Result |
+| Check, on bc9959f7 | First verdict |
 |---|---|
-| `.ci/run`, on a clean clone of d7fcb3bd, with no dependency built but RocksDB | **Failed after 1,042 s, in one test of 2,422.** See below |
-| The gate's stages, on two earlier commits | They found a file that was too long, freezes refused on full disks, and two tests that did not know the new statements. All are mended |
-| Clients' records against the promises, last in seven runs on a debug build of 68362ba6 | Nothing was broken, on 5, 10 and 26 nodes at up to 10,000 a second. The checker caught 20 kinds of forged record and two planted bugs. It did not cover full or damaged disks, `presume-lost` or regions |
-| Independent attempts on replication, the engine, full disks, `presume-lost` and the import's gate | They found two losses in the new code, [bugs](bugs/README.md) 620 and 632. Both are fixed, and their fixes were read but not tried by anyone else |
-| 39 fault cases of the log, the engine and disks; the power-loss test; the fixtures; the runbook's test | Passed, on builds from shortly before the last |
-| All of `make faults`, the whole black-box suite, `make upgrade`, and 50,000 seeds | **Not run** |
+| `make demo`; the power-loss test; the fixtures of formats 9, 10 and 11 | Passed |
+| Clients' records against the promises, by a tester's own checker | Nothing was broken in 85,444 calls, on 5, 10 and 26 nodes. It caught 19 planted errors. It does not cover backups, standbys, SQL, tenants or damaged disks |
+| `make faults` | 378 passed, one failed as expected, and **six failed.** The two cases of 666 and 703 came later |
+| The black-box suite, with seed 1799597621 | **Only half was run,** for lack of time. Of the first 79 scenarios, 78 passed |
+| New seeds, from 862100000, most with no flags | **About 32,000 of the 50,000 were run, and three failed** |
+| `.ci/run` | **Failed,** first on a type in a fault case, which is mended. Then the console's test, two scenarios and two drills ran out of time, while the disk was overloaded. The drills and the console's test passed on a calmer machine |
 
-**`a_flood_is_refused_as_overloaded_and_what_is_refused_never_takes_effect` failed once,** with 724 of 40,000 transfers in doubt, where fewer than 40 are allowed. With every sync delayed by 200 ms, two of three nodes became unfit, and the payer's range had no leader for over 3 s.
-Why they became unfit, and why the election took so long, is not known. The test is unchanged. It passed in two earlier runs of its stage, and in 80 runs afterwards, 20 of them beside a busy disk. c17164ff passed 68 of 68, so nothing shows whether the fault is new.
+Each of the six fault cases held in one more run, which was made to tell its cause and does not count as a pass.
+
+| Failure | What it showed |
+|---|---|
+| `torn_survivors.py key control` | Its first transfer was declined as `unknown_account`, before any fault. The case does not check each opening in its batch, so those probably timed out. Its logs are gone, so a loss is not ruled out |
+| `recovery_recommissions.py` | A decommissioned node served again after a recovery. The survivor may have missed the decommissioning, which is a known limit (384). That is not confirmed |
+| `block_across_recovery.py` | The block saw both sides of the transfer, which is right, where the case expects an error |
+| `serving_when_full.py gradual` | One read was `unavailable` |
+| `slow_and_far.py very-lossy` | The lossy node kept three leases |
+| `write_memory.py --memory-mib 128` | A node took 157 MiB, where 153 are allowed |
+| *revoked-token*, and the gate's two scenarios | In the set-up, an order to move a lease did not finish in 90 s |
+| Seeds 862106093, 862118552 and 862121310 | "A client's task never ended". The first is [bug 642](bugs/bug-642-oldest-first-at-a-split.md), and the others are not diagnosed |
+
+[Over a third of earlier seeds moved no money](bugs/bug-641-seeds-without-money.md), so older counts of seeds overstate what was checked. [The rehearsal](test-runs.md#a-rehearsal-of-the-long-suites) and [the replaced tests](replaced-tests.md#fences-standbys-and-events) have entries of their own.
 
 `every_way_in_gives_right_answers` stalled in two much earlier runs of the gate, at load averages of 250 and 365, for no confirmed cause. [The earlier runs](test-runs.md#release-2fc6029d) include more failures.
 
@@ -108,8 +125,9 @@ Why they became unfit, and why the election took so long, is not known. The test
 
 | Bug | What was tried |
 |---|---|
-| 453, 469 | Nothing yet |
-| [54](bugs/bug-54-unread-answers.md) | Smaller limits took the peak under sustained reads from 192 MiB to about 150, where 153 are allowed, so that case goes either way. Floods of the largest `Get` still exceed it. A fix that encodes values as they arrive was built, but came too late for any check |
+| [666](bugs/bug-666-recovery-from-the-first-second.md), [703](bugs/bug-703-standby-takes-the-fenced-source.md) | They are what the fixes of 665 and 702 left |
+| [642](bugs/bug-642-oldest-first-at-a-split.md) | Nothing yet. It has shown only in the simulator, and has no test |
+| [54](bugs/bug-54-unread-answers.md) | Smaller limits took the peak under sustained reads from 192 MiB to between 141 and 151, where 153 are allowed. Floods of the largest `Get` still exceed it. A fix that encodes values as they arrive was built, but came too late for any check |
 
 These are known too, and have no test that is expected to fail. Most are from reading.
 

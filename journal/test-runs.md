@@ -253,7 +253,7 @@ Before those:
 |---|---|---|
 | `.ci/run`, and the demo | 8b3cc3dd | Passed. CI took 36 minutes, with part of its lints built already |
 | All fault cases | 1b48af1c | 276 passed, 8 failed as expected, and 3 failed: see below |
-| 6,425 new seeds, from 63000000, in 126 mixes of flags | 8b3cc3dd | One failed, and is not diagnosed: 63005764 with all seven flags, where "a client's task never ended", as with 62011350 below |
+| 6,425 new seeds, from 63000000, in 126 mixes of flags | 8b3cc3dd | One failed, by bug 390: 63005764 with all seven flags, where "a client's task never ended", as with 62011350 below |
 | Clients' records against the promises, 76,024 calls | 8b3cc3dd | 39 held, 101 held in part, and 78 were not checked. Six are marked broken by one check: see below |
 | The whole black-box suite | | Not run |
 
