@@ -96,10 +96,11 @@ The product's code was last changed in bc9959f7. **The long suites did not all p
 | Check, on bc9959f7 | First verdict |
 |---|---|
 | `make demo`; the power-loss test; the fixtures of formats 9, 10 and 11 | Passed |
+| Eight upgrades from 2fc6029d and three from 0.1.0; the runbook's test; the standard mix on books of 2fc6029d | Passed |
 | Clients' records against the promises, by a tester's own checker | Nothing was broken in 85,444 calls, on 5, 10 and 26 nodes. It caught 19 planted errors. It does not cover backups, standbys, SQL, tenants or damaged disks |
 | `make faults` | 378 passed, one failed as expected, and **six failed.** The two cases of 666 and 703 came later |
-| The black-box suite, with seed 1799597621 | **Only half was run,** for lack of time. Of the first 79 scenarios, 78 passed |
-| New seeds, from 862100000, most with no flags | **About 32,000 of the 50,000 were run, and three failed** |
+| The black-box suite, with seed 1799597621 | **Only half was run,** for lack of time. Of 80 scenarios, 79 passed |
+| New seeds, from 862100000, most with no flags | **34,216 of the 50,000 were run, and three failed** |
 | `.ci/run` | **Failed,** first on a type in a fault case, which is mended. Then the console's test, two scenarios and two drills ran out of time, while the disk was overloaded. The drills and the console's test passed on a calmer machine |
 
 Each of the six fault cases held in one more run, which was made to tell its cause and does not count as a pass.
