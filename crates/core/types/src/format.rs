@@ -31,7 +31,7 @@ pub struct Formats {
 }
 
 /// The formats that may be active while this release runs. It can keep to either, if there are two.
-pub const FORMATS: Formats = Formats { oldest: 13, newest: 13 };
+pub const FORMATS: Formats = Formats { oldest: 13, newest: 14 };
 
 /// The formats of the disks and backups that this release opens. Formats 1 to 8 and 12 were never stored by a release.
 pub const STORED_FORMATS: Formats = Formats { oldest: 9, ..FORMATS };

@@ -162,6 +162,8 @@ async fn a_routing_client_cannot_mint_money_or_hurt_the_node() {
 #[tokio::test]
 async fn a_client_or_a_peer_of_a_distant_release_is_told_so() {
     let cluster = Cluster::start(1);
+    // A new node takes its cluster's format a moment after it is ready.
+    crate::eventually(|| cluster.run("upgrade finalize").ok());
     for (format, words) in [(99, "format 99 is too new"), (12, "format 12 is too old")] {
         let mut request = tonic::Request::new(stream::empty::<Batch>());
         request.metadata_mut().insert("tallydb-format", format.into());

@@ -9,7 +9,7 @@ use crate::{World, ms, world::index};
 
 /// The release that a cluster begins on, if it is to be upgraded.
 pub const OLD_RELEASE: Formats = Formats { oldest: FORMATS.oldest, newest: FORMATS.oldest };
-/// Its successor. While the code has only one format, the next one is made up, and has no new values.
+/// Its successor.
 pub const NEW_RELEASE: Formats = Formats { oldest: FORMATS.oldest, newest: FORMATS.oldest + 1 };
 
 /// The variants that [`OLD_RELEASE`] knows, from the lists that are kept beside its specimens.

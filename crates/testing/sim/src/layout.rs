@@ -5,9 +5,9 @@ use std::time::Duration;
 use tally_directory::Policy;
 use tally_node::{Config, Limits};
 use tally_routing::Relays;
-use tally_types::{Member, NodeId, Regions, Setup, Timestamp, limits::Sizes};
+use tally_types::{Formats, Member, NodeId, Regions, Setup, Timestamp, limits::Sizes};
 
-use crate::{Rng, ms};
+use crate::{Rng, formats::NEW_RELEASE, ms};
 
 const START_TIME: Timestamp = Timestamp(1_800_000_000_000_000_000);
 
@@ -20,6 +20,8 @@ pub struct Layout {
     pub spares: u16,
     /// Zones that have only spares.
     pub new_zones: u16,
+    /// The release that every node begins on.
+    pub release: Formats,
     /// The table of regions, which must list every zone.
     pub regions: Regions,
     /// The uncertainty of a healthy clock.
@@ -68,6 +70,7 @@ impl Layout {
             voters,
             spares: 0,
             new_zones: 0,
+            release: NEW_RELEASE,
             regions: Regions::default(),
             epsilon: ms(4),
             latency: ms(1),
@@ -138,6 +141,7 @@ impl Layout {
             voters: rng.pick(&[1, 3, 3, 3, 5, 5, 5, 5]),
             spares: rng.pick(&[0, 0, 1, 2, 3]),
             new_zones: 0,
+            release: NEW_RELEASE,
             regions: Regions::default(),
             epsilon: rng.pick(&[Duration::from_micros(50), ms(4), ms(4), ms(30)]),
             latency: rng.pick(&[Duration::from_micros(50), ms(1), ms(1), ms(10)]),

@@ -131,6 +131,7 @@ impl Plan {
 
     /// The same plan, but the cluster is upgraded node by node, and its format raised in mid-run.
     pub fn with_upgrade(mut self) -> Self {
+        self.layout.release = formats::OLD_RELEASE;
         self.old_variants = Some(formats::old_variants());
         self.faults.extend([Fault::Upgrade].repeat(self.faults.len()));
         self

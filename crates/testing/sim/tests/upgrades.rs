@@ -38,7 +38,8 @@ fn users_of_new_format(scene: &mut Scene) -> usize {
 }
 
 fn upgraded_but_for_node_5() -> Scene {
-    let mut scene = Scene::new(&Layout::plain(5), &[(10, 2), (20, 3)]);
+    let layout = Layout { release: OLD_RELEASE, ..Layout::plain(5) };
+    let mut scene = Scene::new(&layout, &[(10, 2), (20, 3)]);
     NODES[..4].iter().for_each(|node| run_release(&mut scene, *node, NEW_RELEASE));
     scene
 }

@@ -21,33 +21,29 @@ mod generator;
 use std::{env, fs, path::PathBuf};
 
 use serde::{Serialize, de::DeserializeOwned};
-use tally_types::{FORMATS, STORED_FORMATS, wire};
+use tally_types::{FORMATS, wire};
 
-/// The formats of the last release, whose specimens are never refreshed.
-const RELEASED_STORED: u8 = 11;
-const RELEASED_SENT: u8 = 12;
+/// The format of the last release, whose specimens are never refreshed.
+const RELEASED: u8 = 13;
 
-/// Pins a type that travels between nodes, or to routing clients.
+/// Pins a type that travels between nodes, or to routing clients. What a release that runs beside this
+/// one sends of it must still mean the same.
 pub fn sent<T: Serialize + DeserializeOwned>(name: &str) {
-    let file = path(&format!("sent-{}", FORMATS.newest), name);
-    compare(file, &specimens::<T>(name), FORMATS.newest > RELEASED_SENT);
+    read_each_released::<T>("sent", FORMATS.oldest, name);
+    compare_newest("sent", name, &specimens::<T>(name));
 }
 
 /// Pins a stored type that is newer than format 9. What later releases stored of it must still mean the
 /// same, so from then on the type may only gain variants, at the end of its enums.
 pub fn newly_stored<T: Serialize + DeserializeOwned>(name: &str) {
-    for format in 10..=RELEASED_STORED {
-        if fs::exists(path(&format!("stored-{format}"), name)).unwrap() {
-            read_released::<T>(format, name);
-        }
-    }
-    compare_stored("stored", name, &specimens::<T>(name));
+    read_each_released::<T>("stored", 10, name);
+    compare_newest("stored", name, &specimens::<T>(name));
 }
 
 /// Pins a stored type that has no conversion. What format 9 stored must still mean the same, so the type
 /// may only gain variants, at the end of its enums. A name that changes needs `#[serde(rename)]`.
 pub fn stored<T: Serialize + DeserializeOwned>(name: &str) {
-    read_released::<T>(9, name);
+    read_released::<T>("stored", 9, name);
     newly_stored::<T>(name);
 }
 
@@ -66,22 +62,22 @@ where
     Old: Serialize + DeserializeOwned + Into<T>,
     T: Serialize + DeserializeOwned,
 {
-    let old = read_released::<Old>(9, name).into_iter().filter(is_read);
+    let old = read_released::<Old>("stored", 9, name).into_iter().filter(is_read);
     let converted = old.map(|old| json(&old.into()) + "\n");
-    compare_stored("converted", name, &converted.collect::<String>());
+    compare_newest("converted", name, &converted.collect::<String>());
     newly_stored::<T>(name);
 }
 
-fn compare_stored(kind: &str, name: &str, text: &str) {
-    let file = path(&format!("{kind}-{}", STORED_FORMATS.newest), name);
-    compare(file, text, STORED_FORMATS.newest > RELEASED_STORED);
+fn compare_newest(kind: &str, name: &str, text: &str) {
+    let file = path(&format!("{kind}-{}", FORMATS.newest), name);
+    compare(file, text, FORMATS.newest > RELEASED);
 }
 
 /// Pins the type's variants, if it has any, and returns its specimens.
 fn specimens<T: Serialize + DeserializeOwned>(name: &str) -> String {
     let (values, variants) = generator::values::<T>();
     if !variants.is_empty() {
-        compare_stored(
+        compare_newest(
             "variants",
             name,
             &String::from_iter(variants.into_iter().map(|it| it + "\n")),
@@ -98,9 +94,18 @@ fn json(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("its maps have plain keys")
 }
 
+/// Reads the specimens of every released format, from the `first`, that had this type.
+fn read_each_released<T: Serialize + DeserializeOwned>(kind: &str, first: u8, name: &str) {
+    for format in first..=RELEASED {
+        if fs::exists(path(&format!("{kind}-{format}"), name)).unwrap() {
+            read_released::<T>(kind, format, name);
+        }
+    }
+}
+
 /// Decodes the specimens that the release of a format made, and checks that each means what it did.
-fn read_released<T: Serialize + DeserializeOwned>(format: u8, name: &str) -> Vec<T> {
-    let file = path(&format!("stored-{format}"), name);
+fn read_released<T: Serialize + DeserializeOwned>(kind: &str, format: u8, name: &str) -> Vec<T> {
+    let file = path(&format!("{kind}-{format}"), name);
     let text = fs::read_to_string(&file).unwrap_or_else(|error| panic!("{file:?}: {error}"));
     let decode = |old: &str| {
         let bytes = old.lines().nth(1).and_then(|line| hex::decode(line).ok());
