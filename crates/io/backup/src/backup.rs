@@ -1,15 +1,16 @@
 //! Taking a backup, or one after another: what each rests on, and what becomes of its folder.
 
-use std::{
-    collections::BTreeSet,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+mod base;
+mod following;
+mod salvage;
+mod sealed;
 
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+pub use following::follow;
 use futures::future::join;
-use tally_client::{Client, Error as ClusterError, History, Salvage, with_retries};
+use tally_client::{Client, History, with_retries};
 use tally_types::Timestamp;
-use tokio::time::sleep;
 
 use crate::{
     Error, Progress, Repository, Result, Summary,
@@ -25,10 +26,6 @@ use crate::{
 
 /// How many folders a backup tries to claim.
 const MAX_CLAIMS: usize = 8;
-/// What the cross-check of a shut cluster may keep in memory.
-const CROSS_CHECK_BYTES: usize = 256 << 20;
-/// A follower looks at the whole repository this often, for a newer full backup and for lost files.
-const REVIEW_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// Copies all that was acknowledged before now. An incremental backup is a layer on the newest
 /// complete one that rests on the repository's newest full backup.
@@ -43,52 +40,6 @@ pub async fn backup(
     repository.reach().await?;
     let kind = if incremental { Kind::Incremental } else { Kind::Full };
     Series::begin(client, repository, kind, progress).await?.take().await
-}
-
-/// Takes a layer `every` so often, and tells `saved` of each. It begins with a full backup if the repository
-/// has none, and from then on outlasts any outage of the cluster or the store. It returns once the
-/// cluster is fenced for good, and the repository has a final backup.
-pub async fn follow(
-    client: &Client,
-    repository: &Repository,
-    every: Duration,
-    progress: &dyn Progress,
-    mut saved: impl FnMut(Summary),
-) -> Result<()> {
-    repository.reach().await?;
-    let mut has_ever_saved = false;
-    loop {
-        let (reviewed, mut has_saved) = (Instant::now(), false);
-        let layers = async {
-            let mut series = Series::begin(client, repository, Kind::Following, progress).await?;
-            while !has_saved || reviewed.elapsed() < REVIEW_INTERVAL {
-                let began = Instant::now();
-                let summary = series.take().await?;
-                saved(summary);
-                if summary.is_final {
-                    return Ok(true);
-                }
-                has_saved = true;
-                sleep(every.saturating_sub(began.elapsed())).await;
-            }
-            Result::Ok(false)
-        };
-        let ended = layers.await;
-        has_ever_saved |= has_saved;
-        match ended {
-            Ok(true) => return Ok(()),
-            Ok(false) => {}
-            // The next series finds the seal.
-            Err(Error::Cluster(ClusterError::Fenced(_))) => sleep(Duration::from_secs(1)).await,
-            // What the last layer rested on may have been deleted, in favour of a newer full backup.
-            Err(error) if has_saved || (has_ever_saved && error.may_be_outage()) => {
-                progress
-                    .note(&format!("warning: a layer failed, and will be taken again: {error}"));
-                sleep(Duration::from_secs(1)).await;
-            }
-            Err(error) => return Err(error),
-        }
-    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -123,7 +74,7 @@ impl<'a> Series<'a> {
         kind: Kind,
         progress: &'a dyn Progress,
     ) -> Result<Self> {
-        let salvage = with_retries(|| client.salvage(CROSS_CHECK_BYTES)).await?;
+        let salvage = salvage::find(client).await?;
         let client = if salvage.is_some() { client.salvaging() } else { client.clone() };
         let ranges = with_retries(|| client.begin_backup()).await?;
         for contents in &ranges {
@@ -138,26 +89,9 @@ impl<'a> Series<'a> {
         let mut books = with_retries(|| client.history()).await?;
         let mut catalog = Catalog::read(repository).await?;
         catalog.refuse_other_books(books.began).await?;
-        let below = match kind {
-            Kind::Full => None,
-            Kind::Incremental | Kind::Following => match catalog.newest_chain().await {
-                Err(Error::NoBackup) if kind == Kind::Following => None,
-                chain => Some(chain?),
-            },
-        };
-        if let Some(below) = below.as_ref().filter(|_| repository.archive.is_none())
-            && below.parts().any(|part| part.archived.is_some())
-        {
-            return Err(Error::BaseNeedsArchive(below.top().timestamp));
-        }
-        if let Some(Salvage { cut, .. }) = salvage {
-            // A later backup may have whole transactions that this cluster has lost.
-            if let Some(base) = below.as_ref().map(|it| it.top().timestamp).filter(|it| *it > cut) {
-                return Err(Error::BeyondCut(base));
-            }
-            for gap in &mut Arc::make_mut(&mut books).gaps {
-                gap.intact_through = gap.intact_through.min(cut);
-            }
+        let below = base::choose(repository, &mut catalog, kind).await?;
+        if let Some(found) = &salvage {
+            salvage::cut_back(Arc::make_mut(&mut books), found, below.as_ref())?;
         }
         let mut series = Self {
             client,
@@ -177,11 +111,6 @@ impl<'a> Series<'a> {
             series.note_seal(at);
         }
         Ok(series)
-    }
-
-    /// Notes that every range's fence is sealed at this moment. Only a scan that salvages gets past that.
-    pub fn note_seal(&mut self, at: Timestamp) {
-        (self.sealed_at, self.client) = (Some(at), self.client.salvaging());
     }
 
     fn purpose(&self) -> Purpose {
@@ -271,25 +200,6 @@ impl<'a> Series<'a> {
         self.base = Some(Base::with_layer(self.base.take(), manifest));
         self.checked_from = Some(full);
         Ok(summary)
-    }
-
-    /// The final backup that a sealed cluster has left there already. A restore takes
-    /// the newest backup, so such a cluster must add none once its successor may be using the place.
-    async fn saved_final(&self) -> Result<Option<Arc<Manifest>>> {
-        let Some(sealed_at) = self.sealed_at else { return Ok(None) };
-        let (mut catalog, mut saved) = (Catalog::read(self.repository).await?, None);
-        for backup in catalog.backups.clone().into_iter().take_while(|it| *it > sealed_at) {
-            match catalog.manifest_unless_unfinished(backup).await? {
-                Some(it) if !it.is_of(&self.books) => return Err(Error::Superseded(backup)),
-                found => saved = saved.or(found),
-            }
-        }
-        let Some(saved) = saved.filter(|it| it.is_final) else { return Ok(None) };
-        // Whoever is told of a new full backup may delete the older ones, on which this one rests.
-        if self.kind == Kind::Full {
-            return Err(Error::FinalIsThere(saved.timestamp));
-        }
-        self.check_files(&saved).await.map(|_| Some(saved))
     }
 
     /// The cut, or else a moment after all that has been acknowledged, whose folder no other job has.

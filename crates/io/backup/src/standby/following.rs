@@ -1,0 +1,180 @@
+//! The follower, which keeps a standby current.
+
+use std::time::Duration;
+
+use tally_client::{Client, with_retries};
+use tally_types::{Contents, RestorePurpose, STANDBY_CHAIN, Timestamp};
+use tokio::time::sleep;
+
+use super::{floor, is_past_following, is_refused_step, reached};
+use crate::{
+    Error, Progress, Repository, Result,
+    chain::{Catalog, Chain},
+    loader::{Goal, Loader},
+    part::Part,
+    task::{Call, Source},
+};
+
+/// How often a follower looks for a new layer.
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// After failures the pause doubles, up to this.
+const MAX_PAUSE: Duration = Duration::from_secs(8);
+
+/// A standby has been brought up to a backup.
+#[derive(Clone, Copy, Debug)]
+pub struct Followed {
+    /// That backup's moment.
+    pub timestamp: Timestamp,
+    /// How long ago that was, once it had been loaded and checked.
+    pub lag: Duration,
+    /// The versions and records in the layers that were read.
+    pub items: u64,
+    /// Whether the source was fenced for it.
+    pub is_final: bool,
+}
+
+/// Makes a standby of an empty cluster, or goes on with one, and tells `loaded` whenever it has caught up. Once it has
+/// done so, it outlasts any outage of the cluster or the store, and any bad file. Returns when the standby is promoted.
+pub async fn stand_by(
+    client: &Client,
+    repository: &Repository,
+    progress: &dyn Progress,
+    mut loaded: impl FnMut(Followed),
+) -> Result<()> {
+    repository.reach().await?;
+    let loader = Loader::new(client, repository, progress).await?;
+    let mut follower = Follower { loader, reported: None, is_standby: false };
+    let mut pause = POLL_INTERVAL;
+    loop {
+        match follower.catch_up().await {
+            Ok(Some(followed)) => {
+                loaded(followed);
+                pause = POLL_INTERVAL;
+                continue;
+            }
+            Ok(None) => pause = POLL_INTERVAL,
+            Err(Error::Promoted) if follower.is_standby => return Ok(()),
+            Err(error) if follower.outlasts(&error) => {
+                if !follower.is_promoted().await {
+                    progress
+                        .note(&format!("warning: the standby waits, and will try again: {error}"));
+                }
+                pause = MAX_PAUSE.min(pause * 2);
+            }
+            Err(error) => return Err(error),
+        }
+        sleep(pause).await;
+    }
+}
+
+struct Follower<'a> {
+    loader: Loader<'a>,
+    /// The last moment that it has told of.
+    reported: Option<Timestamp>,
+    /// Whether it has found the cluster to be a standby, or fit to be one.
+    is_standby: bool,
+}
+
+/// The backups that a follower can go on with. It takes a later way if an earlier one has a bad file.
+#[derive(Clone, Copy)]
+enum Way {
+    /// Those that it was loading when it was interrupted.
+    Begun(Timestamp),
+    Newest,
+    /// The newest full backup, and the layers on it.
+    NewestFull,
+}
+
+impl Follower<'_> {
+    /// A place that has never worked is more often a mistake than an outage.
+    fn outlasts(&self, error: &Error) -> bool {
+        let is_of_the_cluster = match error {
+            Error::Cluster(error) => error.is_passing() || is_refused_step(error),
+            other => matches!(other, Error::Overtaken | Error::CutShort(_)),
+        };
+        let is_of_the_place = matches!(
+            error,
+            Error::NoBackup
+                | Error::BeyondBackups(_)
+                | Error::LoadedBeyond(_)
+                | Error::FormatIsNotActive(_)
+        );
+        (self.is_standby && is_of_the_cluster)
+            || (self.reported.is_some() && (is_of_the_place || error.may_be_outage()))
+    }
+
+    async fn is_promoted(&self) -> bool {
+        self.loader.client.first_contents().await.is_ok_and(is_past_following)
+    }
+
+    /// Returns what the standby then has, if that is news.
+    async fn catch_up(&mut self) -> Result<Option<Followed>> {
+        let Loader { client, repository, .. } = self.loader;
+        let reached = reached(&mut self.loader).await?;
+        if is_past_following(reached) {
+            return Err(Error::Promoted);
+        }
+        self.is_standby = true;
+        let checked = reached.stage().map_or(Timestamp::ZERO, |stage| stage.checked);
+        let begun = reached.stage().filter(|stage| !stage.is_whole());
+        let ways =
+            [begun.map(|it| Way::Begun(it.backup)), Some(Way::Newest), Some(Way::NewestFull)];
+        let mut catalog = Catalog::above(repository, floor(reached)).await?;
+        let (mut failure, mut tried) = (None, Vec::new());
+        for way in ways.into_iter().flatten() {
+            let found = match way {
+                Way::Begun(at) => catalog.covering(at).await,
+                Way::Newest => catalog.last_complete().await,
+                Way::NewestFull => catalog.newest_chain().await,
+            };
+            let chain = match found {
+                Ok(chain) if tried.contains(&chain.top().timestamp) => continue,
+                Ok(chain) if failure.is_some() && chain.top().timestamp == checked => continue,
+                Ok(chain) => chain,
+                Err(error) => {
+                    failure.get_or_insert(error);
+                    continue;
+                }
+            };
+            let (timestamp, is_final) = (chain.top().timestamp, chain.top().is_final);
+            if self.reported == Some(timestamp) && timestamp == checked {
+                return Ok(None);
+            }
+            tried.push(timestamp);
+            match self.load(reached, &chain).await {
+                Ok(()) => {}
+                // What it has loaded meanwhile, if anything, makes its next step fail.
+                Err(error @ Error::Damaged { .. }) => {
+                    failure.get_or_insert(error);
+                    continue;
+                }
+                Err(error) => return Err(error),
+            }
+            self.reported = Some(timestamp);
+            let lag = with_retries(|| client.clock()).await?.latest - timestamp;
+            let items = if timestamp == checked { 0 } else { Part::totals(chain.parts()).0 };
+            return Ok(Some(Followed { timestamp, lag, items, is_final }));
+        }
+        Err(failure.expect("the first way that is passed over has failed"))
+    }
+
+    async fn load(&mut self, reached: Contents, chain: &Chain) -> Result<()> {
+        let (at, purpose) = (chain.top().timestamp, RestorePurpose::Following);
+        let goal = Goal { chain, chain_id: STANDBY_CHAIN, at, purpose, allow_no_keys: false };
+        // A standby's place is replaced only by one that has worked.
+        if reached.stage().is_none() {
+            self.note_source().await?;
+        }
+        self.loader.load(reached, &goal).await?;
+        if self.reported.is_none() {
+            self.note_source().await?;
+        }
+        Ok(())
+    }
+
+    async fn note_source(&mut self) -> Result<()> {
+        let Loader { client, repository, ref mut nodes, .. } = self.loader;
+        let source = Source { place: repository.url.clone(), archive: repository.archive.clone() };
+        nodes.insist(client, &Call::Source(Some(source))).await.map(drop)
+    }
+}
