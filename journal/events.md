@@ -34,7 +34,7 @@ That makes an auditor a writer, so a node limits its saves. The number of names 
 The row is a write, and a restore needs a blank cluster. A supervisor that started the command on the new cluster too early would have spoilt it, so a new name waits until the books have something.
 
 **A restored cursor is always valid, and that is the trap.** It is older than the backup, so the cluster takes it. But the old cluster delivered on, and the sink has payments that the books now lack. Nothing in the backup can say how many.
-So a name from another history stops once, until the operator gives the cursor that the error offers. That flag is harmless afterwards, and does not fit a second restore.
+So a name from another history stops once, until the operator gives the cursor that the error offers. That flag is harmless afterwards, and does not fit a second restore. A new name that starts before a gap's end stops in the same way (bug 933).
 
 ## Ids
 
@@ -57,15 +57,13 @@ The transfers behind the entries come from a second feed of the same span, so on
 | Crate | |
 |---|---|
 | `rdkafka` 0.40 | The usual choice. Its TLS and SCRAM need OpenSSL, which `deny.toml` bans, and it compiles a C library |
-| `krafka` 0.28 | It has an idempotent producer. But it is 125,000 lines, and had twelve minor releases in three months |
-| `kafka-protocol` | Only the messages |
-| **`rskafka` 0.6** | 14,000 lines from InfluxData, with rustls and SASL. It adds eight small crates to the build. It releases seldom |
+| `krafka` 0.28 | It has an idempotent producer. But it is 125,000 lines, had twelve minor releases in three months, and needs `webpki-roots`, whose licence `deny.toml` does not list |
+| `rskafka` 0.6 | Our first choice, for its 14,000 lines. It cannot ask for a topic's settings (bug 1013), cuts an IPv6 address at its first colon (bug 936), takes a throttled answer for a failure, and has a connection for each partition. It releases seldom |
+| **`kafka-protocol` 0.19, with `rsasl`** | Only the messages, generated from Kafka's own definitions. The connections are ours, in about 400 lines. It took 30 s to compile on a busy machine, and its checksum 5 s, and only the events' crate waits for them |
 
-It has no idempotent producer, so order rests on one batch at a time for each partition. Its source showed three more things:
+The first choice was a wrong guess. We turned off that library's batching and retries, and bounded each try ourselves, so all that it gave us was framing and a login. What it hid is what we then needed.
 
-- It has no time-outs, and retries for ever. We turn its retries off, bound each try, and connect anew after a failure.
-- It takes a throttled answer for a failure, and sends the batch again although the broker has stored it. That only makes repeats, and the manual says so.
-- It leaves a record's timestamp to the caller. The commit's time is the obvious one, and would have a broker delete old events as soon as they arrive.
+There is no idempotent producer, so order rests on one batch at a time for each partition. A record's timestamp is the time of sending. The commit's time is the obvious one, and would have a broker delete old events as soon as they arrive.
 
 ## An event that is never taken
 
@@ -73,4 +71,4 @@ A dead-letter topic would be a silent skip to whoever does not read it. So the c
 The same halving finds a receiver's limit on size, and a batch that a slow receiver can finish. Only 400, 413 and 422 count as being about the events: a wrong secret or route is mended at the receiver, and is waited out.
 
 At first only refusals and time-outs halved a batch. But a receiver may hang up on a large body, or fail with a 500 on one event, and the same batch would then have been sent for ever.
-Now any third failure halves it. So that an outage leaves no tiny batches, they double again up to half their earlier limit, as in TCP's slow start.
+Then any third failure halved it, which a rate limit turned into one event for each request (bug 931). Now a smaller batch is tried at once after a failure, and batches stay small only if that one is taken.

@@ -87,9 +87,11 @@ impl Verb for Feed {
         delivery.run(client, selection, stop).await.map_err(|error| match error {
             Error::Cluster(error) => error.into(),
             Error::Invalid(error) => error.into(),
-            Error::TakenOver | Error::Removed | Error::OtherHistory { .. } => {
-                No(error.to_string()).into()
-            }
+            Error::TakenOver
+            | Error::Removed
+            | Error::OtherHistory { .. }
+            | Error::OtherHistoryAndUse { .. }
+            | Error::NewAcrossGap { .. } => No(error.to_string()).into(),
             Error::Refused { .. } => error.into(),
         })
     }

@@ -171,8 +171,7 @@ impl Command {
         match &self {
             Self::Start(ConfigArgs(config)) => config.log_format.start("info"),
             Self::TimeServer(args) => args.log_format.start("info"),
-            // The sender reports each failure of the Kafka client's.
-            Self::Feed(_) => LogFormat::Text.start("error,tally_events=info,rskafka=off"),
+            Self::Feed(_) => LogFormat::Text.start("error,tally_events=info"),
             _ => LogFormat::Text.start("error"),
         }
         match self {

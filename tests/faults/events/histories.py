@@ -3,10 +3,8 @@
 import re
 
 from lab import Lab, holds, transfer
-from sinks import Feeder, Receiver, changes, eventually, expect
+from sinks import SMALL, Feeder, Receiver, changes, eventually, expect
 from steps import must
-
-SMALL = "--nodes", 1, "--zones", 1, "--memory-mib", 256
 
 
 def follow_advice(lab: Lab, sink: Receiver, what: str) -> str:
@@ -41,7 +39,9 @@ with Lab(*SMALL) as original, Lab(*SMALL) as restored, Lab(*SMALL) as imported:
         Feeder(restored, early.url, "early", "--once").ends()
         must(restored, "restore", "--from", place)
         known.ends(3, "restore or a recovery")
-        eventually(lambda: early.has("unsaved"), f"a process that waited got nothing: {new.said()}")
+        offered = new.ends(3, "restore or a recovery").split()[-1]
+    expect(not early.arrivals, "a new name has gone across a restore with no word")
+    Feeder(restored, early.url, "early", "--once", "--cursor", offered).ends()
     early.check(changes(restored), "from before a restore")
 
     cursor = follow_advice(restored, sink, "restored")

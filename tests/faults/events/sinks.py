@@ -21,13 +21,14 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any, Self
 
-from lab import BINARY, Lab, broken, holds, undecided, until
+from lab import BINARY, Lab, broken, holds, transfer, undecided, until
 
 Event = dict[str, Any]
 KEY = b"a key of thirty-two bytes, or so"
 SECRET = "whsec_" + base64.b64encode(KEY).decode()
 # No step takes nearly this long. It is there so that a case ends.
 DEADLINE = 120
+SMALL = "--nodes", 1, "--zones", 1, "--memory-mib", 256
 
 
 def expect(is_true: object, otherwise: object) -> None:
@@ -37,6 +38,13 @@ def expect(is_true: object, otherwise: object) -> None:
 
 def eventually(condition: Callable[[], object], otherwise: object) -> None:
     expect(until(condition, DEADLINE), otherwise)
+
+
+def pay_many(lab: Lab, prefix: str, count: int) -> None:
+    """So many payments among the accounts 1 to 20, which must be open."""
+    batch = [transfer(f"{prefix}{n}", n % 19 + 1, 20, 5) for n in range(count)]
+    if any(it.get("status") != "committed" for it in lab.ok("/v1/transfers/batch", {"transfers": batch})["results"]):
+        undecided("a payment of the set-up did not commit")
 
 
 def changes(lab: Lab, *flags: object) -> list[Event]:
@@ -232,6 +240,11 @@ class Kafka:
         """Returns its address."""
         self.run("Topics", self.brokers, "create", topic, partitions, len(self.addresses), *settings)
         return f"kafka://{self.brokers}/{topic}"
+
+    def records(self, topic: str) -> list[tuple[int, Event]]:
+        """Each record's partition and event, in each partition's order."""
+        lines = (line.split("\t", 3) for line in self.run("Topics", self.brokers, "read", topic).split("\n")[:-1])
+        return [(int(partition), json.loads(value)) for partition, _, _, value in lines]
 
     def check(self, topic: str, wanted: Sequence[Event], what: str) -> int:
         """Each partition must have all its accounts' events in order. Returns how many records there are."""

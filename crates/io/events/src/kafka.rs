@@ -1,87 +1,49 @@
 //! A topic of Kafka's. Each event is one record, whose key is its account.
 //!
-//! The client neither batches nor retries here. Each partition has one batch under way at most, which all its in-sync
-//! replicas must acknowledge. After any failure the connections are made anew.
+//! Each partition has one batch under way at most, which all its in-sync replicas must acknowledge. After any failure
+//! the connections are made anew.
 
-use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
+mod broker;
+mod login;
+mod topic;
 
-use anyhow::Context;
-use futures::future::join_all;
-use rskafka::{
-    BackoffConfig,
-    client::{
-        Client, ClientBuilder, Credentials, SaslConfig,
-        error::{Error, ProtocolError},
-        partition::{Compression, PartitionClient, UnknownTopicHandling},
-    },
-    record::Record,
+use std::{
+    cell::Cell,
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
 };
+
+use kafka_protocol::ResponseError;
 use rustls::ClientConfig;
 use tally_client::Invalid;
 
+pub(crate) use self::login::SaslArgs;
+use self::{
+    broker::{Address, Connector},
+    topic::{Cleanup, Topic},
+};
 use crate::{
     Event,
-    sink::{Failure, Sink, secret},
+    sink::{Failure, Sink},
 };
 
 /// With its keys and its framing, a batch of this much stays below the mebibyte that a broker takes by default.
 const MAX_BYTES: usize = 832 << 10;
 const MAX_EVENTS: usize = 5000;
-
-#[derive(Clone, Debug, clap::Args)]
-#[command(about = None, long_about = None)]
-pub(crate) struct SaslArgs {
-    /// Log in to Kafka as --kafka-user, with the password in TALLYDB_KAFKA_PASSWORD
-    #[arg(long, value_name = "MECHANISM", requires = "kafka_user", requires = "to")]
-    #[arg(ignore_case = true)]
-    kafka_sasl: Option<Mechanism>,
-    /// The user for --kafka-sasl
-    #[arg(long, value_name = "USER", requires = "kafka_sasl")]
-    kafka_user: Option<String>,
-}
-
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
-enum Mechanism {
-    Plain,
-    #[value(name = "scram-sha-256")]
-    ScramSha256,
-    #[value(name = "scram-sha-512")]
-    ScramSha512,
-}
-
-impl SaslArgs {
-    pub fn is_given(&self) -> bool {
-        self.kafka_sasl.is_some()
-    }
-
-    fn config(&self) -> Result<Option<SaslConfig>, Invalid> {
-        let Some((mechanism, user)) = self.kafka_sasl.zip(self.kafka_user.clone()) else {
-            return Ok(None);
-        };
-        let credentials = Credentials::new(user, secret("TALLYDB_KAFKA_PASSWORD")?);
-        Ok(Some(match mechanism {
-            Mechanism::Plain => SaslConfig::Plain(credentials),
-            Mechanism::ScramSha256 => SaslConfig::ScramSha256(credentials),
-            Mechanism::ScramSha512 => SaslConfig::ScramSha512(credentials),
-        }))
-    }
-}
+/// A topic's settings can change, so a batch is sent only if they have been checked this recently.
+const MAX_CHECK_AGE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Kafka {
     brokers: Vec<String>,
     topic: String,
-    tls: Option<Arc<ClientConfig>>,
-    sasl: Option<SaslConfig>,
-    connection: Option<Connection>,
+    connector: Connector,
+    /// With the time of its last check.
+    connection: Option<(Topic, Instant)>,
+    has_warned: bool,
     /// For each partition, the number of the first event that it may still lack. So a retry for one partition's
     /// sake repeats nothing in the others.
-    acknowledged: Vec<u64>,
-}
-
-struct Connection {
-    client: Client,
-    /// Each is connected when it first has an event.
-    partitions: Vec<Option<PartitionClient>>,
+    acknowledged: Vec<Cell<u64>>,
 }
 
 impl Kafka {
@@ -92,8 +54,9 @@ impl Kafka {
                  letters, digits or -_.";
             Invalid::new("--to", problem)
         })?;
-        let (tls, sasl) = (tls.map(Arc::new), sasl.config()?);
-        Ok(Self { brokers, topic, tls, sasl, connection: None, acknowledged: Vec::new() })
+        let connector = Connector { tls: tls.map(Arc::new), login: sasl.login()? };
+        let (connection, has_warned, acknowledged) = Default::default();
+        Ok(Self { brokers, topic, connector, connection, has_warned, acknowledged })
     }
 
     /// The same however the brokers were listed.
@@ -101,28 +64,35 @@ impl Kafka {
         format!("kafka://{}/{}", self.brokers.join(","), self.topic)
     }
 
-    async fn connect(&self) -> anyhow::Result<Connection> {
-        let no_retries = BackoffConfig { deadline: Some(Default::default()), ..Default::default() };
-        let mut builder = ClientBuilder::new(self.brokers.clone())
-            .client_id("tallydb")
-            .backoff_config(no_retries);
-        if let Some(tls) = &self.tls {
-            builder = builder.tls_config(tls.clone());
-        }
-        if let Some(sasl) = &self.sasl {
-            builder = builder.sasl_config(sasl.clone());
-        }
-        let client = builder.build().await?;
-        let topics = client.list_topics().await?;
-        let topic = topics.iter().find(|it| it.name == self.topic && !it.partitions.is_empty());
-        let Some(topic) = topic else {
-            // Asking for it by name has the broker create it, if that is set to.
-            _ = client.partition_client(&self.topic, 0, UnknownTopicHandling::Error).await;
-            anyhow::bail!("the topic does not exist yet, or this user may not see it");
+    /// Takes the connection, or makes one. It is put back only if it is still of use, which it is not if a future is dropped.
+    async fn take_connection(&mut self) -> Result<(Topic, Instant), Failure> {
+        let mut topic = match self.connection.take() {
+            Some((topic, checked)) if checked.elapsed() < MAX_CHECK_AGE => {
+                return Ok((topic, checked));
+            }
+            Some((topic, _)) => topic,
+            None => {
+                let seeds = Vec::from_iter(self.brokers.iter().filter_map(|it| parse_broker(it)));
+                let found = Topic::find(&self.topic, &seeds, &self.connector).await;
+                found.map_err(|error| unavailable(&error))?
+            }
         };
-        // A partition's number is its place, so one that is missing must not shift the others.
-        let count = topic.partitions.last().context("the topic has no partitions")? + 1;
-        Ok(Connection { client, partitions: (0..count).map(|_| None).collect() })
+        match topic.cleanup().await.map_err(|error| unavailable(&error))? {
+            Cleanup::Compacted => {
+                let problem = "is a compacted topic, in which Kafka would keep only each account's last event. Set its \
+                     cleanup.policy to delete. If it has had events already, deliver them again under a new name";
+                return Err(Failure::Unfit(Invalid::new("--to", problem)));
+            }
+            Cleanup::Undisclosed(reason) if !self.has_warned => {
+                self.has_warned = true;
+                tracing::warn!(
+                    "the brokers will not say whether the topic is compacted, which would lose events: {reason}. \
+                     Allow this user DescribeConfigs on the topic, or see to it that its cleanup.policy is delete"
+                );
+            }
+            Cleanup::Undisclosed(_) | Cleanup::ByAge => {}
+        }
+        Ok((topic, Instant::now()))
     }
 }
 
@@ -132,88 +102,74 @@ impl Sink for Kafka {
     }
 
     async fn send(&mut self, first: u64, events: &[Event]) -> Result<(), Failure> {
-        let unavailable = |error| Failure::Unavailable(error, None);
-        // It is put back only if it is still of use, which it is not if this future is dropped.
-        let Connection { client, mut partitions } = match self.connection.take() {
-            Some(connection) => connection,
-            None => self.connect().await.map_err(|error| unavailable(error.to_string()))?,
-        };
-        if self.acknowledged.len() != partitions.len() {
-            self.acknowledged = vec![0; partitions.len()];
+        let (mut topic, checked) = self.take_connection().await?;
+        let count = topic.partition_count();
+        if self.acknowledged.len() != count as usize {
+            self.acknowledged = vec![Cell::new(0); count as usize];
         }
-
-        // Kafka deletes records by their timestamps. With those of the commits, old events could be gone at once.
-        let timestamp = SystemTime::now().into();
-        let mut batches = vec![Vec::new(); partitions.len()];
+        let mut batches = BTreeMap::<_, Vec<_>>::new();
         for (number, event) in (first..).zip(events) {
-            let key = event.account.to_string().into_bytes();
-            let partition = partition_of(&key, partitions.len());
-            if number >= self.acknowledged[partition] {
-                let (key, value) = (Some(key), Some(event.json.clone()));
-                batches[partition].push(Record { key, value, headers: BTreeMap::new(), timestamp });
+            let partition = partition_of(event, count);
+            if number >= self.acknowledged[partition as usize].get() {
+                batches.entry(partition).or_default().push(event);
             }
         }
 
-        let (end, topic, brokers) = (first + events.len() as u64, &self.topic, &client);
-        let all = (0..).zip(batches).zip(partitions.iter_mut().zip(&mut self.acknowledged));
-        let wanted = all.filter(|((_, records), _)| !records.is_empty());
-        let sends = wanted.map(|((number, records), (slot, acknowledged))| async move {
-            let partition = match slot {
-                Some(partition) => partition,
-                None => {
-                    let handling = UnknownTopicHandling::Error;
-                    slot.insert(brokers.partition_client(topic, number, handling).await?)
-                }
-            };
-            partition.produce(records, Compression::NoCompression).await?;
-            *acknowledged = end;
-            Ok::<_, Error>(())
-        });
-        let errors = Vec::from_iter(join_all(sends).await.into_iter().filter_map(Result::err));
-        if let Some(error) = errors.iter().find(|error| refusal(error).is_none()) {
-            return Err(unavailable(error.to_string()));
+        let end = first + events.len() as u64;
+        let on_taken = |partition| self.acknowledged[partition as usize].set(end);
+        let errors = topic.produce(batches, &self.connector, on_taken).await;
+        if let Some(error) = errors.iter().find(|error| !is_refusal(error)) {
+            return Err(unavailable(error));
         }
-        self.connection = Some(Connection { client, partitions });
-        match errors.iter().find_map(refusal) {
-            Some(refusal) => Err(Failure::Refused(format!("it answered {refusal}"))),
-            None => Ok(()),
-        }
+        self.connection = Some((topic, checked));
+        errors.first().map_or(Ok(()), |it| Err(Failure::Refused(format!("it answered {it}"))))
     }
 }
 
-/// What a broker has said, if that was about the records themselves.
-fn refusal(error: &Error) -> Option<ProtocolError> {
-    use ProtocolError::{InvalidRecord, MessageTooLarge, RecordListTooLarge};
-    let Error::ServerError { protocol_error: said, .. } = error else { return None };
-    matches!(said, InvalidRecord | MessageTooLarge | RecordListTooLarge).then_some(*said)
+fn unavailable(error: &anyhow::Error) -> Failure {
+    Failure::Unavailable(format!("{error:#}"), None)
+}
+
+/// Whether a broker has objected to the records themselves.
+fn is_refusal(error: &anyhow::Error) -> bool {
+    use ResponseError::{InvalidRecord, MessageTooLarge, RecordListTooLarge};
+    matches!(error.downcast_ref(), Some(InvalidRecord | MessageTooLarge | RecordListTooLarge))
 }
 
 /// As Kafka's own producer chooses it, so that the topic can be joined with others that have accounts as keys.
-fn partition_of(key: &[u8], count: usize) -> usize {
-    (murmur2::murmur2(key, murmur2::KAFKA_SEED) & 0x7fff_ffff) as usize % count
+fn partition_of(event: &Event, count: u32) -> i32 {
+    let hash = murmur2::murmur2(key_of(event).as_bytes(), murmur2::KAFKA_SEED);
+    ((hash & 0x7fff_ffff) % count).cast_signed()
+}
+
+fn key_of(event: &Event) -> String {
+    event.account.to_string()
+}
+
+fn parse_broker(broker: &str) -> Option<Address> {
+    let (host, port) = broker.rsplit_once(':').filter(|(host, _)| is_made_of(host, "-_.[]:"))?;
+    Some((host.trim_matches(['[', ']']).into(), port.parse().ok().filter(|port| *port > 0)?))
+}
+
+fn is_made_of(text: &str, others: &str) -> bool {
+    !text.is_empty() && text.chars().all(|it| it.is_ascii_alphanumeric() || others.contains(it))
 }
 
 /// The brokers, in order, and the topic.
 fn parse(address: &str) -> Option<(Vec<String>, String)> {
-    let is_made_of = |text: &str, others: &str| {
-        !text.is_empty() && text.chars().all(|it| it.is_ascii_alphanumeric() || others.contains(it))
-    };
-    let is_broker = |broker: &String| {
-        broker.rsplit_once(':').is_some_and(|(host, port)| {
-            is_made_of(host, "-_.[]:") && port.parse::<u16>().is_ok_and(|port| port > 0)
-        })
-    };
     let (brokers, topic) = address.split_once('/')?;
     let mut brokers = Vec::from_iter(brokers.split(',').map(str::to_lowercase));
     brokers.sort();
     let is_topic = is_made_of(topic, "-_.") && topic.len() <= 249 && ![".", ".."].contains(&topic);
-    (is_topic && brokers.iter().all(is_broker)).then(|| (brokers, topic.into()))
+    (is_topic && brokers.iter().all(|it| parse_broker(it).is_some()))
+        .then(|| (brokers, topic.into()))
 }
 
 #[test]
 fn an_address_has_brokers_with_ports_and_one_topic() {
     let brokers = vec!["[::1]:9".to_owned(), "b:9092".into()];
     assert_eq!(parse("B:9092,[::1]:9/pay.events"), Some((brokers, "pay.events".into())));
+    assert_eq!(parse_broker("[::1]:9"), Some(("::1".into(), 9)));
     for wrong in
         ["b/t", "b:9092", "b:9092/", "b:0/t", "b:1,/t", "u:p@b:1/t", "b:1/t/u", "b:1/t?x=1"]
     {

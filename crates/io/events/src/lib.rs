@@ -26,6 +26,7 @@ mod ownership;
 mod sender;
 mod sink;
 mod source;
+mod start;
 mod tls;
 mod webhook;
 
@@ -51,14 +52,32 @@ pub enum Error {
     #[error("this name has been removed")]
     Removed,
     #[error(
-        "this name was last saved before a restore or a recovery, so the sink may have events that \
-         these books lack. Undo those later than {parting} there, and forget their ids. Then run this \
-         again with --cursor {resumption}"
+        "this name was last saved before a restore or a recovery, so the sink may have {}. Then run \
+         this again with --cursor {resumption}",
+        lost_after(*parting)
     )]
     OtherHistory { parting: Timestamp, resumption: Cursor },
+    #[error(
+        "this name is in use for {subscription}, and was last saved before a restore or a recovery. \
+         So its sink may have {}. Then run this again with a new name and --cursor {resumption}",
+        lost_after(*parting)
+    )]
+    OtherHistoryAndUse { subscription: String, parting: Timestamp, resumption: Cursor },
+    #[error(
+        "this name is new, and would start before a restore or a recovery. If the sink has ever had \
+         this ledger's events, it may have {}. Then run this again with --cursor {resumption}",
+        lost_after(*parting)
+    )]
+    NewAcrossGap { parting: Timestamp, resumption: Cursor },
     #[error(
         "the sink refuses the event {id} of account {account}, which has {bytes} bytes: {answer}. Nothing \
          has been skipped. Have the sink take it, or run this again with --skip {id}"
     )]
     Refused { id: String, account: u64, bytes: usize, answer: String },
+}
+
+fn lost_after(parting: Timestamp) -> String {
+    format!(
+        "events that these books lack. Undo those later than {parting} there, and forget their ids"
+    )
 }

@@ -1,18 +1,21 @@
-//! Takes a name, decides where its delivery goes on, and keeps its cursor saved.
+//! Takes a name, and keeps its cursor saved.
 
 use std::{
     cell::Cell,
     convert::Infallible,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
-use tally_client::{
-    Client, Cursor, Error::Fenced, Invalid, Listing, Lost, NamedCursor, Start, Timestamp,
-    until_answered,
-};
+use tally_client::{Client, Cursor, Error::Fenced, Lost, NamedCursor, Timestamp, until_answered};
 use tally_ledger::named_cursor::{CursorName, SavedCursor, Subscription};
+use tally_types::History;
 
-use crate::{Error, Selection, Source, metrics::Metrics};
+use crate::{
+    Error, Selection, Source,
+    metrics::Metrics,
+    start::{beginning, resumption},
+};
 
 /// A successor repeats about this much.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -41,10 +44,10 @@ pub(crate) async fn take(
         let old = until_answered(async || client.named_cursor(name).await).await?;
         let old = old.map(|old| old.saved);
         let cursor = match &old {
-            Some(old) if old.subscription != subscription => return Err(misuse(old).into()),
-            Some(old) => resumption(client, old.cursor, selection.start).await?,
+            Some(old) => resumption(old, &subscription, selection.start, &*history(client).await?)?,
             None if wait_for_books(client, selection, metrics).await? => {
-                Source::new(client, selection)?.cursor().await?
+                let cursor = Source::new(client, selection)?.cursor().await?;
+                beginning(cursor, selection.start, &*history(client).await?)?
             }
             None => return Ok(None),
         };
@@ -68,30 +71,8 @@ pub(crate) async fn take(
     }
 }
 
-fn misuse(old: &SavedCursor) -> Invalid {
-    let problem = format!(
-        "is in use for {}, and its cursor says nothing of another address, span or kind of event. \
-         Choose a new name. To begin where this one is, add --cursor {}",
-        old.subscription, old.cursor,
-    );
-    Invalid::new("--name", problem)
-}
-
-/// Where a name goes on. The cluster that this one comes from may have delivered more than was `saved`, and more than
-/// these books have. The operator shows that this has been seen to by starting from the cursor that the error offers.
-async fn resumption(client: &Client, saved: Cursor, start: Option<Start>) -> Result<Cursor, Error> {
-    let history = until_answered(async || client.history().await).await?;
-    if saved.is_of(&history) {
-        return Ok(saved);
-    }
-    let parting = saved.parting_from(&history);
-    let resumption = Cursor::new(Listing::Changes, &history, saved.moment().min(parting));
-    match start {
-        Some(Start::Cursor(it)) if it.is_of(&history) && it.moment() == resumption.moment() => {
-            Ok(resumption)
-        }
-        _ => Err(Error::OtherHistory { parting, resumption }),
-    }
+async fn history(client: &Client) -> Result<Arc<History>, Error> {
+    Ok(until_answered(async || client.history().await).await?)
 }
 
 /// A saved name would keep a blank cluster from being restored into, so a new one waits until the books have something.
@@ -103,7 +84,7 @@ async fn wait_for_books(
 ) -> Result<bool, Error> {
     let mut source = Source::new(client, selection)?;
     while let Some(page) = source.next().await? {
-        if !page.is_empty() || !until_answered(async || client.history().await).await?.is_blank {
+        if !page.is_empty() || !history(client).await?.is_blank {
             return Ok(true);
         }
         metrics.lag.set(page.cursor().moment());

@@ -1,7 +1,11 @@
 //! Gets events acknowledged, one batch after another, however long that takes.
 //!
-//! A batch that is refused, times out or keeps failing is halved, and batches then grow again as TCP's window does. That
-//! finds the size that a sink takes, and also the one event that it does not, however it says so.
+//! A batch that is refused or times out is halved, and batches then grow again as TCP's window does. That finds the size
+//! that a sink takes, and also the one event that it does not.
+//!
+//! Any other failure may be about the size too, as when a receiver hangs up, or only about the time, as under a rate limit.
+//! To tell which, a batch that keeps failing is followed at once by a *probe*, which is a smaller one. Batches stay small
+//! only if the probe is taken.
 
 use std::{sync::Arc, time::Duration};
 
@@ -18,10 +22,21 @@ use crate::{
 const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 /// An event that is refused by itself this often is taken never to be accepted.
 const MAX_REFUSALS: u32 = 5;
-/// After any other failure, the same batch is sent again this many times before it is halved.
-const MAX_WHOLE_RETRIES: u64 = 2;
+/// After any other failure, the same batch is sent again this many times before there is any probe.
+const MAX_WHOLE_RETRIES: u32 = 2;
 /// Above the threshold, each full batch adds one part in this many to the limit.
 const GROWTH: usize = 16;
+
+/// What it says of the size of batches if a try succeeds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Try {
+    /// The first of its size, which says nothing.
+    First,
+    /// This size has failed before, so the size was not the cause.
+    Repeat,
+    /// The size was the cause, unless the sink has had a pause since the larger batch failed.
+    Probe { is_at_once: bool },
+}
 
 pub(crate) struct Sender<S> {
     sink: S,
@@ -57,24 +72,29 @@ impl<S: Sink> Sender<S> {
     }
 
     async fn until_acknowledged(&mut self, events: &[Event]) -> Result<usize, Error> {
-        let (mut backoff, mut refusals, mut failures) = (Backoff::default(), 0, 0);
-        let first_limit = self.max_bytes;
+        let (mut backoff, mut refusals, mut outages) = (Backoff::default(), 0, 0);
+        let (first_limit, mut probe_bytes, mut kind) = (self.max_bytes, usize::MAX, Try::First);
         loop {
-            let (batch, bytes) = self.batch(events);
+            let is_probe = matches!(kind, Try::Probe { .. });
+            let (batch, bytes) = batch(events, if is_probe { probe_bytes } else { self.max_bytes });
             let (first, count) = (&batch[0], batch.len());
             let sent = timeout(SEND_TIMEOUT, self.sink.send(self.next, batch)).await;
-            let is_suspect = match &sent {
-                Ok(Ok(())) => false,
-                Ok(Err(Failure::Unavailable(..))) => failures >= MAX_WHOLE_RETRIES,
-                Ok(Err(Failure::Refused(_))) | Err(_) => true,
-            };
-            if is_suspect && count > 1 {
-                (self.max_bytes, self.threshold) = (bytes / 2, first_limit / 2);
+            let is_too_large = count > 1 && matches!(sent, Ok(Err(Failure::Refused(_))) | Err(_));
+            if is_too_large {
+                (self.max_bytes, self.threshold, kind) = (bytes / 2, first_limit / 2, Try::First);
             }
             let (problem, wait) = match sent {
                 Ok(Ok(())) => {
-                    if failures > 0 {
+                    if refusals + outages > 0 {
                         tracing::info!("the sink takes events again");
+                    }
+                    match kind {
+                        Try::First => {}
+                        Try::Repeat => self.threshold = self.threshold.max(2 * bytes),
+                        Try::Probe { is_at_once: true } => {
+                            (self.max_bytes, self.threshold) = (bytes, first_limit / 2);
+                        }
+                        Try::Probe { is_at_once: false } => {}
                     }
                     if count < events.len() {
                         self.grow();
@@ -82,6 +102,7 @@ impl<S: Sink> Sender<S> {
                     self.metrics.delivered.inc_by(count as u64);
                     return Ok(count);
                 }
+                Ok(Err(Failure::Unfit(invalid))) => return Err(invalid.into()),
                 Ok(Err(Failure::Refused(_))) if count > 1 => continue,
                 Ok(Err(Failure::Refused(answer))) if refusals + 1 == MAX_REFUSALS => {
                     let (id, account) = (first.id().into(), first.account.0);
@@ -91,14 +112,23 @@ impl<S: Sink> Sender<S> {
                     refusals += 1;
                     (answer, None)
                 }
-                Ok(Err(Failure::Unavailable(problem, wait))) => (problem, wait),
+                Ok(Err(Failure::Unavailable(problem, wait))) => {
+                    outages += 1;
+                    kind = Try::Repeat;
+                    if !is_probe && count > 1 && outages > MAX_WHOLE_RETRIES {
+                        probe_bytes = probe_bytes.min(bytes) / 2;
+                        kind = Try::Probe { is_at_once: wait.is_none() };
+                    }
+                    (problem, wait)
+                }
                 Err(_) => (format!("it did not answer within {SEND_TIMEOUT:?}"), None),
             };
-            failures += 1;
             self.metrics.sink_failures.inc();
             let (id, more) = (first.id(), count - 1);
             tracing::warn!("the sink has not taken {id} and {more} more: {problem}; trying again");
-            sleep(backoff.next_pause().max(wait.unwrap_or_default())).await;
+            if is_probe || kind != (Try::Probe { is_at_once: true }) {
+                sleep(backoff.next_pause().max(wait.unwrap_or_default())).await;
+            }
         }
     }
 
@@ -107,21 +137,21 @@ impl<S: Sink> Sender<S> {
         let grown = doubled.max(self.max_bytes + self.max_bytes.div_ceil(GROWTH));
         self.max_bytes = grown.min(self.sink.max_batch().1);
     }
+}
 
-    /// As many of `events` as fit, but at least one, and their bytes.
-    fn batch<'a>(&self, events: &'a [Event]) -> (&'a [Event], usize) {
-        let (mut count, mut bytes) = (1, events[0].json.len());
-        while let Some(next) =
-            events.get(count).filter(|it| bytes + it.json.len() <= self.max_bytes)
-        {
-            (count, bytes) = (count + 1, bytes + next.json.len());
-        }
-        (&events[..count], bytes)
+/// As many of `events` as fit, but at least one, and their bytes.
+fn batch(events: &[Event], max_bytes: usize) -> (&[Event], usize) {
+    let (mut count, mut bytes) = (1, events[0].json.len());
+    while let Some(next) = events.get(count).filter(|it| bytes + it.json.len() <= max_bytes) {
+        (count, bytes) = (count + 1, bytes + next.json.len());
     }
+    (&events[..count], bytes)
 }
 
 #[cfg(test)]
 mod tests {
+    use tokio::time::Instant;
+
     use super::*;
     use crate::event::tests::payment;
 
@@ -194,6 +224,30 @@ mod tests {
         let (taken, calls, error) =
             deliver(&[], |_| Some(failures.next().map_or(Ok(()), Err))).await;
         assert!(taken == events() && error.is_none() && calls < 1020, "{calls}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_limit_on_the_rate_of_requests_leaves_batches_large() {
+        for (seconds, wait) in [(1, None), (20, None), (4, Some(Duration::from_secs(1)))] {
+            let (mut open_at, mut requests) = (Instant::now(), 0);
+            let (taken, ..) = deliver(&[], |_| {
+                if Instant::now() < open_at {
+                    return Some(Err(Failure::Unavailable("429".into(), wait)));
+                }
+                (open_at, requests) = (Instant::now() + Duration::from_secs(seconds), requests + 1);
+                Some(Ok(()))
+            })
+            .await;
+            assert!(taken == events() && requests <= 10, "{requests}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sink_that_puts_every_large_batch_off_still_gets_all() {
+        let later = || Failure::Unavailable("429".into(), Some(Duration::from_secs(1)));
+        let (taken, ..) =
+            deliver(&[], |batch| Some((batch.len() <= 100).then_some(()).ok_or_else(later))).await;
+        assert!(taken == events());
     }
 
     #[tokio::test(start_paused = true)]

@@ -45,6 +45,8 @@ pub(crate) enum Failure {
     Refused(String),
     /// It is down, busy or wrongly set up. It may have said how long to wait.
     Unavailable(String, Option<Duration>),
+    /// It would take them, and then lose some.
+    Unfit(Invalid),
 }
 
 pub(crate) enum EitherSink {
