@@ -24,6 +24,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [merchants-pile.md](merchants-pile.md): inheriting and sweeping a pile of intents without holding up the node, and the model of settling early
 - [lists-of-prepares.md](lists-of-prepares.md): why prepares are not listed by range, and what a tenure's time goes to
 - [account-names.md](account-names.md): a unique index, ids picked at random, and a cache that nothing invalidates
+- [picked-ids.md](picked-ids.md): ids that are hashes of names, and why tenants get none while a disaster's writes are sent again
 - [tags.md](tags.md): a row's history as a posting list, and which queries SQL may answer from an index
 - [tenants.md](tenants.md): confining a token by the keys that its requests touch
 - [composed-payments.md](composed-payments.md): references, reversals, several captures, and one outcome for many ids

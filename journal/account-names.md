@@ -2,7 +2,7 @@
 
 **Decision.** A name is a row of a unique index, made by the transaction that opens its account. Gateways turn names into numbers.
 
-**Status.** Current.
+**Status.** Current, but ids are no longer picked at random: see [picked-ids.md](picked-ids.md).
 
 **Prior art.** Unique secondary indexes; Formance's account paths.
 

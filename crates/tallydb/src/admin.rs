@@ -4,7 +4,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use serde_json::{Value, json};
-use tally_client::{AccountId, Client, Error, NodeId, RangeId, RangeInfo, TransferId, Via};
+use tally_client::{
+    AccountId, Client, Error, NodeId, RangeId, RangeInfo, SendingAgain, TransferId, Via,
+};
 use tally_ledger::keys;
 use tally_server::{
     ClusterArgs, advice,
@@ -424,6 +426,13 @@ impl Verb for Status {
         {
             text += &format!("\nHistory: {}", history.id());
             json["history"] = history.id().into();
+            let is_sending =
+                SendingAgain::of(client).is_under_way(&history, Via::RouteBriefly).await;
+            if is_sending == Ok(true) {
+                text += "\nA restore or a recovery may have lost accounts, so no id is picked for a tenant. \
+                    Once applications have sent everything again, run `tallydb recover finish`.";
+            }
+            json["sending_again"] = is_sending.ok().into();
         }
         output.print(text, json)?;
         ensure!(well, No("the cluster is not at full strength".into()));

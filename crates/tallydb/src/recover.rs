@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use tally_client::{Client, Error, Invalid, Salvage, Verification};
+use tally_client::{Client, Error, Invalid, Salvage, SendingAgain, Verification};
 use tally_recovery::{Orders, Plan};
 use tally_server::{
     ConfigArgs,
@@ -49,6 +49,10 @@ pub enum Command {
     ///
     /// On a secure cluster it needs the root token, since the old cluster's other tokens are gone.
     Verify(Remote<Verify>),
+    /// Last, also after a restore or a promotion: say that applications have sent again all that was lost
+    ///
+    /// Until then no id is picked for a tenant's new account, since a free id may be a lost account's.
+    Finish(Remote<Finish>),
 }
 
 #[derive(Debug, clap::Args)]
@@ -98,6 +102,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             Ok(())
         }
         Command::Verify(remote) => remote.run(),
+        Command::Finish(remote) => remote.run(),
     }
 }
 
@@ -196,6 +201,20 @@ impl Verb for Verify {
             refuse_damage(&nodes)?;
         }
         report(verification.map_err(explain)?, output)
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Finish {}
+
+impl Verb for Finish {
+    async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        let was_under_way = SendingAgain::of(client).finish().await?;
+        let text = match was_under_way {
+            true => "Sending again is over, and ids are picked for tenants again.",
+            false => "Nothing was waiting for this.",
+        };
+        output.print(text, json!({"changed": was_under_way}))
     }
 }
 

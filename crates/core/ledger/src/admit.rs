@@ -7,8 +7,8 @@ use tally_types::{
 };
 
 use crate::{
-    AtomicBatch, Calendar, Invalid, MAX_ENTRIES, MAX_ID_BYTES, NewAccount, Sequence, Transfer,
-    TransferId, actions, batch,
+    AtomicBatch, Calendar, Invalid, MAX_ENTRIES, MAX_ID_BYTES, NewAccount, SentAgain, Sequence,
+    Transfer, TransferId, actions, batch,
     imported::{self, Origin},
     keys,
     memo::TransferMemo,
@@ -77,6 +77,9 @@ fn admit_data(request: &DataRequest) -> Result<(), Invalid> {
         DataRequest::Write(op) if op.key == keys::calendar() => {
             require(Calendar::adopted_by(op).is_some(), "op", "does not give the books a calendar")
         }
+        DataRequest::Write(op) if op.key == keys::sent_again() => {
+            require(SentAgain::admits(op), "op", "does not end the sending again")
+        }
         DataRequest::Write(op) if named_cursor::is_key(&op.key) => named_cursor::admit(op),
         DataRequest::Write(op) => require(is_opening(op), "op", "does not open an account"),
         DataRequest::Find(key) => {
@@ -86,6 +89,7 @@ fn admit_data(request: &DataRequest) -> Result<(), Invalid> {
         DataRequest::Read { key, .. } if keys::is_of_all_dates(key) => Ok(()),
         DataRequest::Read { key, .. } if [keys::origin(), keys::calendar()].contains(key) => Ok(()),
         DataRequest::Read { key, .. } if named_cursor::CursorName::of_key(key).is_some() => Ok(()),
+        DataRequest::Read { key, .. } if *key == keys::sent_again() => Ok(()),
         DataRequest::Read { key, .. } => admit_row(key),
         DataRequest::History { key, limit, .. } | DataRequest::HistoryAfter { key, limit, .. } => {
             // A statement looks one entry ahead, to learn whether there is another page.

@@ -5,8 +5,6 @@
 //! idempotent, and not its id, which is a nonce. A client whose opening is refused reads what is there,
 //! and [compares](AccountSpec::check_repeats) that with what it wanted.
 
-use std::ops::RangeInclusive;
-
 use tally_types::{
     Action, DataRequest, Expect, Head, Op, Outcome, Refusal, Request, Response, Timestamp,
     Transaction, Value, wire,
@@ -20,14 +18,10 @@ use crate::{
     metadata, row_value,
 };
 
-/// The ids that are picked for accounts which have only a name. They lie far above any counter, and
-/// are exact as JavaScript's numbers.
-pub const PICKED_IDS: RangeInclusive<AccountId> = AccountId(1 << 52)..=AccountId((1 << 53) - 1);
-
 /// All that an account can be opened with. It needs an id or a name, and may have both.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct AccountSpec {
-    /// If there is none, a free one is picked.
+    /// If there is none, a free one is [picked](crate::Candidates).
     pub id: Option<AccountId>,
     /// Unique, and for good.
     pub name: Option<AccountName>,

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tally_client::{Client, Via, refuse_before, with_retries};
+use tally_client::{Client, SendingAgain, Via, refuse_before, with_retries};
 use tally_types::{
     BLANK_FOR, Contents, FORMATS, Gap, MAX_BACKUP_LEAD, NameHash, Position, RestorePurpose,
     RestoreStage, ScanKind, Timestamp,
@@ -108,7 +108,18 @@ impl<'a> Loader<'a> {
         let now = with_retries(|| self.client.clock()).await.map_err(|it| cut_short(it.into()))?;
         let parent = NameHash::of(top.cluster.as_deref().unwrap_or_default());
         let gap = Gap { intact_through: at, resumed: now.earliest.max(at.next()), parent };
-        self.finish(Contents::Restored { backup: at, began: top.began }, gap.after(&top.gaps)).await
+        self.finish(Contents::Restored { backup: at, began: top.began }, gap.after(&top.gaps))
+            .await?;
+        self.skip_sending_again(at, top).await
+    }
+
+    /// Tells books that were opened at the end of a final backup that they lack nothing.
+    pub async fn skip_sending_again(&self, at: Timestamp, top: &Manifest) -> Result<()> {
+        if top.is_final && at == top.timestamp {
+            let sending = SendingAgain::of(self.client);
+            with_retries(|| sending.skip(at, Some(top.format))).await?;
+        }
+        Ok(())
     }
 
     /// Takes the ranges to their last contents.

@@ -2,16 +2,19 @@
 
 use futures::{StreamExt, stream};
 use tally_ledger::{
-    AccountId, AccountSpec, Difference, Error, Invalid, NewAccount, Opened, Opening, PICKED_IDS,
-    State,
+    AccountId, AccountName, AccountSpec, Candidates, Difference, Error, Invalid, NewAccount,
+    Opened, Opening, State, keys,
 };
 use tally_types::{When, testhooks::reached};
 
-use crate::{Client, Cluster, Runtime, cluster::WINDOW, doubt::resume_call, names::opening_terms};
+use crate::{
+    Client, Cluster, Runtime, SendingAgain, Via, cluster::WINDOW, doubt::resume_call,
+    names::opening_terms,
+};
 
 /// How many ids an opening tries, if others keep taking the ones that it picks.
-const MAX_TRIES: usize = 16;
-/// How many of a tenant's ids are read at each try to find a free one.
+const MAX_TRIES: u8 = 16;
+/// How many of a tenant's ids are read at each try to find a free one. A change here would change the ids that names get.
 const RUNS_OF_IDS: [u128; 9] = [1, 1, 4, 16, 64, 256, 1024, 4096, 65_536];
 
 impl<C: Cluster> Client<C> {
@@ -68,14 +71,15 @@ impl<C: Runtime> Client<C> {
         }
         // A retry may have any metadata.
         AccountSpec { metadata: String::new(), ..spec.clone() }.check()?;
-        for _ in 0..MAX_TRIES {
+        for lost in 0..MAX_TRIES {
             if let Some(existing) = existing(self, spec).await? {
                 return Ok(existing);
             }
             spec.check()?;
-            let id = match spec.id {
-                Some(id) => id,
-                None => pick_id(self).await?,
+            let id = match (spec.id, &spec.name) {
+                (Some(id), _) => id,
+                (None, Some(name)) => pick_id(self, name, lost).await?,
+                (None, None) => unreachable!("the check asks for one of the two"),
             };
             let request = spec.opening(id, self.namespace()).request(self.cluster.random() as u64);
             let response = self.call(request).await?;
@@ -112,19 +116,27 @@ async fn existing<C: Runtime>(
     Ok(Some((id, Opened { timestamp: read.timestamp, created: false, state: account.state })))
 }
 
-/// An id that is likely to be free. Random ids spread new accounts over the ranges, and need no counter.
-async fn pick_id<C: Runtime>(client: &Client<C>) -> Result<AccountId, Error> {
+/// An id that is likely to be free, after `lost` others were not. Hashes spread new accounts over the ranges, and need no counter.
+async fn pick_id<C: Runtime>(
+    client: &Client<C>,
+    name: &AccountName,
+    lost: u8,
+) -> Result<AccountId, Error> {
     let tenant = client.cluster.tenant();
-    let (first, last) = tenant.map_or(PICKED_IDS, |it| it.accounts()).into_inner();
-    let count = u128::from(last.0.saturating_sub(first.0)) + 1;
-    let id = |offset: u128| AccountId(first.0 + (offset % count) as u64);
+    let candidates = Candidates::new(name, tenant);
     if tenant.is_none() {
-        return Ok(id(client.cluster.random()));
+        return Ok(candidates.id(lost));
+    }
+    let history = client.history_from(keys::start_of(candidates.id(0)), Via::Route).await?;
+    if SendingAgain::of(client).is_under_way(&history, Via::Route).await? {
+        let problem = "is required for now: a restore or a recovery may have lost accounts, whose ids must go to \
+            no other name. If this opening had an answer before, give that answer's `id`. Otherwise send it again once \
+            the operator has run `tallydb recover finish`";
+        return Err(Invalid { is_premature: true, ..Invalid::new("id", problem) }.into());
     }
     // A tenant's span may be nearly full, so ever longer runs of it are read.
-    for length in RUNS_OF_IDS {
-        let start = client.cluster.random() % count;
-        let ids: Vec<_> = (start..start + count.min(length)).map(id).collect();
+    for (round, length) in (0..).zip(RUNS_OF_IDS) {
+        let ids = candidates.run(round, length);
         if let Some(free) =
             client.balances(&ids, When::Now).await?.value.iter().position(Option::is_none)
         {

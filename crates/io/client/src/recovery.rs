@@ -9,10 +9,13 @@ use tally_types::{
 };
 
 use crate::{
-    Client, Cluster, Runtime, Via,
+    Client, Cluster, Runtime, SendingAgain, Via,
     cluster::WINDOW,
     cross_check::{check_corrections, cross_check_after},
+    retry::PAUSE,
 };
+
+const MAX_TRIES: usize = 20;
 
 /// What the gate has found of a recovered cluster.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,9 +59,15 @@ impl<C: Runtime> Client<C> {
     /// or in doubt. If this is cut short, the same call finishes the work.
     pub async fn verify_recovery(&self, max_bytes: usize) -> Result<Verification, Error> {
         let Some(gap) = last_gap(self).await? else { return Ok(Verification::NotRecovered) };
-        let findings = match gap.resumed {
-            Timestamp::MAX => Some(cross_check_gap(self, gap, max_bytes).await?),
-            _ => None,
+        let (findings, is_lossless) = match gap.resumed {
+            Timestamp::MAX => {
+                let ranges = data_ranges(self).await?;
+                let is_lossless =
+                    ranges.iter().all(|it| it.is_unverified() && it.lost_after.is_none());
+                (Some(cross_check_gap(self, gap, ranges, max_bytes).await?), is_lossless)
+            }
+            // A range that has opened no longer says what it may have lost.
+            _ => (None, false),
         };
         if let Some(findings) = findings.clone().filter(|it| it.go_back_to().is_some()) {
             let intact_through = Salvage::new(gap, &findings).cut;
@@ -76,6 +85,9 @@ impl<C: Runtime> Client<C> {
             Ok::<_, Error>(())
         };
         pieces.map(resume_all).buffer_unordered(WINDOW).try_collect::<()>().await?;
+        if is_lossless {
+            skip_sending_again(self, gap).await?;
+        }
         Ok(Verification::Open(gap, findings))
     }
 
@@ -86,22 +98,40 @@ impl<C: Runtime> Client<C> {
         let range = self.describe(Span::of_schemas().start, Via::RouteWithRetries).await?;
         let gap = range.status.route.descriptor.gaps.last().copied();
         let Some(gap) = gap.filter(|gap| gap.resumed == Timestamp::MAX) else { return Ok(None) };
-        Ok(Some(Salvage::new(gap, &cross_check_gap(self, gap, max_bytes).await?)))
+        let findings = cross_check_gap(self, gap, data_ranges(self).await?, max_bytes).await?;
+        Ok(Some(Salvage::new(gap, &findings)))
     }
 }
 
-async fn cross_check_gap<C: Runtime>(
-    client: &Client<C>,
-    gap: Gap,
-    max_bytes: usize,
-) -> Result<Findings, Error> {
-    // Only leaseholders are asked, since the directory's list may be incomplete.
+/// Another call could not tell that nothing was lost, so this one outlasts a short outage.
+async fn skip_sending_again<C: Runtime>(client: &Client<C>, gap: Gap) -> Result<(), Error> {
+    let sending = SendingAgain::of(client);
+    for _ in 1..MAX_TRIES {
+        match sending.skip(gap.intact_through, None).await {
+            Err(error) if error.is_passing() => client.cluster.pause(PAUSE).await,
+            done => return done,
+        }
+    }
+    sending.skip(gap.intact_through, None).await
+}
+
+/// Only leaseholders are asked, since the directory's list may be incomplete.
+async fn data_ranges<C: Runtime>(client: &Client<C>) -> Result<Vec<Arc<Descriptor>>, Error> {
     let (mut ranges, mut position) = (Vec::new(), Span::of_schemas().start);
     while position < Position::last() {
         let range = client.describe(position, Via::RouteWithRetries).await?;
         position = range.span().end.clone();
         ranges.push(range.status.route.descriptor);
     }
+    Ok(ranges)
+}
+
+async fn cross_check_gap<C: Runtime>(
+    client: &Client<C>,
+    gap: Gap,
+    mut ranges: Vec<Arc<Descriptor>>,
+    max_bytes: usize,
+) -> Result<Findings, Error> {
     let mut estimated = Vec::new();
     for range in ranges.iter_mut().filter(|it| it.lost_after == Descriptor::ESTIMATED_LOSS) {
         // Whatever read a lost write was stamped after that write's wait.

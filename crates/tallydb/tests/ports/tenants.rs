@@ -2,6 +2,7 @@
 
 mod excerpts;
 mod routes;
+mod sending_again;
 mod transactions;
 
 use tally_client::{

@@ -12,6 +12,7 @@ mod cells;
 mod leftovers;
 mod lost_reads;
 mod moves;
+mod openings;
 mod readers;
 mod regions;
 mod survivors;

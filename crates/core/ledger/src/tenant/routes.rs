@@ -1,6 +1,7 @@
 //! The ranges as a tenant sees them.
 //!
-//! A range can begin at any key, such as another tenant's name. So the spans whose keys have others' text are *opaque*
+//! A range can begin at any key, such as another tenant's name, or an id that was [picked](crate::Candidates) from one and would
+//! confirm a guess at it. So the spans of others' text and of others' accounts are *opaque*
 //! to a tenant: it is told that the range which holds the start of such a span holds all of it.
 //!
 //! ```text
@@ -31,19 +32,13 @@ impl Tenant {
             | keys::TAG_PREFIX
             | keys::CURSOR_PREFIX
             | user_keys::keys::RECORD_PREFIX => Span::of_prefix(prefix),
-            COLLECTED_PREFIX => {
-                let all = Span::of_prefix(prefix);
-                let own = self.clip(&all).expect("a tenant has a prefix");
-                match *position < own.start {
-                    true => Span { end: own.start, ..all },
-                    false => Span { start: own.end, ..all },
-                }
-            }
+            COLLECTED_PREFIX => self.beside_own(position),
+            _ if is_by_account(prefix) && self != Self::NOBODY => self.beside_own(position),
+            // A monitor is shown which range has which accounts.
             _ if is_by_account(prefix) => {
                 let account = AccountId(u64::from_be_bytes(*rest.first_chunk()?));
                 let all = keys::under(prefix, account..=account);
                 match prefix {
-                    _ if self.has(account) => return None,
                     // Only the records have text, and a list of ranges says which one has the balance.
                     keys::PREFIX => Span { end: Position::of(keys::account(account)), ..all },
                     _ => all,
@@ -52,6 +47,16 @@ impl Tenant {
             _ => return None,
         };
         (span.start < *position && *position < span.end).then_some(span)
+    }
+
+    /// The keys of the kind of `position` that lie below its own if `position` does, or else above.
+    fn beside_own(self, position: &Position) -> Span {
+        let all = Span::of_prefix(position.key[0]);
+        let own = self.clip(&all).expect("a tenant has keys of this kind");
+        match *position < own.start {
+            true => Span { end: own.start, ..all },
+            false => Span { start: own.end, ..all },
+        }
     }
 
     /// Whether the answer to `request` describes ranges.
@@ -135,4 +140,7 @@ fn every_key_with_anothers_text_is_opaque_and_none_that_a_tenant_routes_to_itsel
     ];
     assert!(shared.into_iter().chain(under(9)).chain(under(20)).all(is_opaque));
     assert!(!under(10).into_iter().chain(under(19)).chain([row("tenant/10/x")]).any(is_opaque));
+    let start = |account| keys::start_of(AccountId(account)).key;
+    let starts = [9, 10, 15, 20, 21, 1 << 52].map(|account| is_opaque(start(account)));
+    assert_eq!(starts, [true, false, false, false, true, true]);
 }

@@ -170,12 +170,14 @@ pub fn of_request(request: &Request) -> Permission {
                     tally_ledger::Calendar::adopted_by(op).is_some_and(|it| it.is_default());
                 if is_utc { Write } else { Administer }
             }
+            DataRequest::Write(op) if op.key == tally_ledger::keys::sent_again() => Administer,
             DataRequest::Write(op) if CursorName::removed_by(op).is_some() => Administer,
             // Whoever may read the feed may keep a place in it.
             DataRequest::Write(op) if named_cursor::is_key(&op.key) => Read,
             DataRequest::Commit(_) | DataRequest::Write(_) => Write,
             // `status` shows how far the migration has got.
             DataRequest::Read { key, .. } if *key == tally_ledger::keys::backfill() => Observe,
+            DataRequest::Read { key, .. } if *key == tally_ledger::keys::sent_again() => Observe,
             DataRequest::Read { .. }
             | DataRequest::History { .. }
             | DataRequest::HistoryAfter { .. }

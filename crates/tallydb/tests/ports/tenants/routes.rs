@@ -52,6 +52,37 @@ async fn no_bound_of_a_range_shows_a_tenant_anothers_key() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn no_bound_of_a_range_shows_a_tenant_an_id_that_was_picked_for_anothers_name() {
+    let it = Platform::start();
+    let admin = it.lab.connect(&it.admin).await.unwrap();
+    let mut picked = Vec::new();
+    for token in [&it.apps[0], &it.apps[1], &it.admin] {
+        let id = it.post(token, "accounts", json!({"name": "secret"})).ok()["id"].clone();
+        admin.split(AccountId(id.as_str().unwrap().parse().unwrap())).await.unwrap();
+        picked.push(id);
+    }
+    let monitor = it.lab.create("watch", Role::Monitor);
+    for (token, sees) in [
+        (&it.apps[0], [true, false, false]),
+        (&it.apps[1], [false, true, false]),
+        (&monitor, [true; 3]),
+    ] {
+        let overview = || it.lab.ask(1, token, "GET /console/overview", Value::Null).ok();
+        let shown = |list: Value| {
+            let ranges = list["ranges"].as_array().unwrap();
+            let has = |id| ranges.iter().any(|it| [&it["start"], &it["end"]].contains(&id));
+            Vec::from_iter(picked.iter().map(has))
+        };
+        assert_eq!(shown(it.get(token, "ranges").ok()), sees);
+        eventually(|| (shown(overview()) == sees).then_some(()));
+    }
+    // A client that routes for itself still finds accounts on both sides of its own bound.
+    let client = it.lab.connect(&it.apps[1]).await.unwrap();
+    let found = client.balances(&[2000, 2999].map(AccountId), When::Now).await.unwrap().value;
+    assert!(found[0].is_some() && found[1].is_none());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_monitor_pages_through_every_range_and_sees_no_key() {
     let it = Platform::start();
     let admin = it.lab.connect(&it.admin).await.unwrap();
