@@ -2,7 +2,7 @@
 
 use std::{fs::File, path::Path, process::ExitCode};
 
-use tally_client::{Client, Error, Expected, Invalid, TransferId, grpc::ConnectError};
+use tally_client::{Client, Error, ErrorClass, Expected, Invalid, TransferId, grpc::ConnectError};
 use tally_server::IdInUse;
 
 pub const HELP: &str = "\
@@ -74,9 +74,11 @@ pub fn of_write(kind: &str, id: &TransferId, error: impl Into<anyhow::Error>) ->
 pub fn all_of<T>(results: Vec<Result<T, Error>>) -> anyhow::Result<Vec<T>> {
     let errors = || results.iter().filter_map(|result| result.as_ref().err());
     let in_doubt = errors().find(|it| it.is_in_doubt());
-    match (in_doubt, errors().find(|error| error.is_passing())) {
+    match (in_doubt, errors().find(|error| error.class() != ErrorClass::Permanent)) {
         (Some(error), _) => Err(error.clone().into()),
-        (_, Some(error)) if results.iter().any(Result::is_ok) => {
+        (_, Some(error))
+            if results.iter().any(Result::is_ok) && errors().any(Error::is_passing) =>
+        {
             Err(Unfinished(error.clone()).into())
         }
         _ => Ok(results.into_iter().collect::<Result<_, _>>()?),
@@ -107,9 +109,9 @@ pub fn code(error: &anyhow::Error) -> ExitCode {
         None if error.is::<IdInUse>() => IdInUse::EXIT_CODE,
         None if error.is::<Unfinished>() || error.is::<PartlyDone>() || error.is::<NotTaken>() => 5,
         None => match error.downcast_ref::<ConnectError>() {
-            Some(error) if error.is_tls_mismatch() => 2,
+            Some(error) if error.is_passing() => 4,
             Some(error) if error.denial().is_some() => 6,
-            Some(_) => 4,
+            Some(_) => 2,
             None => 1,
         },
     })

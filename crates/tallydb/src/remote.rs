@@ -110,14 +110,11 @@ pub fn answer<T>(result: Result<Response<T>, Status>) -> anyhow::Result<T> {
         Code::AlreadyExists => Error::IdConflict(Difference::Token).into(),
         Code::Unauthenticated => Error::Denied(Denial::Unauthenticated).into(),
         Code::PermissionDenied => Error::Denied(Denial::Forbidden).into(),
-        _ if status
-            .metadata()
-            .get("tallydb-code")
-            .is_some_and(|code| code != "outcome_unknown") =>
-        {
-            Error::Unavailable.into()
-        }
-        _ => Error::OutcomeUnknown.into(),
+        _ => match status.metadata().get("tallydb-code").and_then(|code| code.to_str().ok()) {
+            Some("fenced" | "history_changed") => No(status.message().into()).into(),
+            Some("outcome_unknown") | None => Error::OutcomeUnknown.into(),
+            Some(_) => Error::Unavailable.into(),
+        },
     })
 }
 

@@ -65,7 +65,7 @@ type Problem struct {
 	// What happened, for people.
 	Detail string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
 	// With `invalid`, the field at fault, such as `legs[1].amount`. With `unavailable` in an ordered
-	// batch, the invalid transfer that the batch stopped at, such as `transfers[3]`.
+	// batch, the transfer that the batch stopped at, such as `transfers[3]`.
 	Field *string `protobuf:"bytes,5,opt,name=field,proto3,oneof" json:"field,omitempty"`
 }
 

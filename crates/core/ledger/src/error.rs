@@ -110,7 +110,48 @@ pub enum Error {
     Unintelligible,
 }
 
+/// What an [`Error`] says of its request, and of another copy of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorClass {
+    /// Nothing happened, and every copy gets the same answer.
+    Permanent,
+    /// Nothing happened, and a retry alone does not help. But a copy may succeed once somebody has acted: in the
+    /// cluster that takes over, with another token, or after a name has been given.
+    Blocked,
+    /// Nothing happened, and a retry may succeed.
+    Transient,
+    /// It may have taken effect, and a retry may tell.
+    InDoubt,
+    /// It may have taken effect, and a retry would tell no more.
+    Unintelligible,
+}
+
 impl Error {
+    /// Every decision to retry, to go on or to give up rests on this.
+    pub fn class(&self) -> ErrorClass {
+        match self {
+            Self::Invalid(it)
+                if it.is_premature || it.is_too_far_ahead || it.is_wrong_release() =>
+            {
+                ErrorClass::Blocked
+            }
+            Self::Invalid(_) | Self::IdConflict(_) | Self::Denied(Denial::Forbidden) => {
+                ErrorClass::Permanent
+            }
+            Self::HistoryChanged(_) | Self::Denied(Denial::Unauthenticated) | Self::Fenced(_) => {
+                ErrorClass::Blocked
+            }
+            Self::Overloaded
+            | Self::DiskFull
+            | Self::Unavailable
+            | Self::ClockUncertain
+            | Self::Archive(_)
+            | Self::Importing => ErrorClass::Transient,
+            Self::OutcomeUnknown | Self::ReasonArchived(_) => ErrorClass::InDoubt,
+            Self::Unintelligible => ErrorClass::Unintelligible,
+        }
+    }
+
     /// The name that the HTTP and gRPC interfaces give it.
     pub fn code(&self) -> &'static str {
         match self {
@@ -131,23 +172,32 @@ impl Error {
 
     /// Whether the error is transient, so that the same request may succeed later.
     pub fn is_passing(&self) -> bool {
-        use Error::*;
-        matches!(
-            self,
-            Overloaded
-                | DiskFull
-                | Unavailable
-                | ClockUncertain
-                | Archive(_)
-                | Importing
-                | OutcomeUnknown
-                | ReasonArchived(_)
-        )
+        matches!(self.class(), ErrorClass::Transient | ErrorClass::InDoubt)
     }
 
     /// Whether the request may have changed something.
     pub fn is_in_doubt(&self) -> bool {
-        self.code() == Self::OutcomeUnknown.code()
+        matches!(self.class(), ErrorClass::InDoubt | ErrorClass::Unintelligible)
+    }
+
+    /// As [`Failure::of_earlier_step`].
+    pub fn of_earlier_step(self) -> Failure {
+        let failure = match self {
+            Self::Invalid(invalid) if invalid.is_too_far_ahead => Failure::TooFarAhead,
+            Self::Invalid(_) | Self::IdConflict(_) | Self::HistoryChanged(_) => {
+                Failure::Invalid(self.to_string())
+            }
+            Self::Denied(denial) => Failure::Denied(denial),
+            Self::Overloaded => Failure::Overloaded,
+            Self::DiskFull => Failure::DiskFull,
+            Self::Unavailable => Failure::Unavailable,
+            Self::ClockUncertain => Failure::ClockUncertain,
+            Self::Archive(fault) | Self::ReasonArchived(fault) => Failure::Archive(fault),
+            Self::Importing => Failure::Importing,
+            Self::Fenced(fenced) => Failure::Fenced(fenced),
+            Self::OutcomeUnknown | Self::Unintelligible => Failure::OutcomeUnknown,
+        };
+        failure.of_earlier_step()
     }
 
     /// For the error of a look-up that was to explain a decline. The decline is recorded, so an error that
@@ -177,7 +227,9 @@ impl Error {
     /// Names the field at fault, where a node refused a request that has only one suspect.
     pub fn blaming(self, field: &str) -> Self {
         match self {
-            Self::Invalid(invalid) => Invalid { field: field.into(), ..invalid }.into(),
+            Self::Invalid(invalid) if !invalid.is_wrong_release() => {
+                Invalid { field: field.into(), ..invalid }.into()
+            }
             Self::HistoryChanged(doubt) if doubt.field == "at" => {
                 Self::HistoryChanged(Invalid { field: field.into(), ..doubt })
             }

@@ -20,4 +20,9 @@ impl Invalid {
         let (field, problem) = (field.into(), problem.into());
         Self { field, problem, is_too_far_ahead: false, is_premature: false }
     }
+
+    /// Whether the fault is the program's release, which the cluster does not take, and not the input.
+    pub fn is_wrong_release(&self) -> bool {
+        tally_types::WRONG_RELEASE.strip_suffix(": ") == Some(&self.field)
+    }
 }

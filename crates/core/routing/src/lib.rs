@@ -93,9 +93,7 @@ pub use pending::RESEND_AFTER;
 pub use relays::{RELAY_ABOVE, Relays};
 pub use router::{Counters, Router};
 pub use routes::Routes;
+pub use tally_types::WRONG_RELEASE;
 
 /// How many routes to ask the directory for at once.
 pub const LOOKUP_LIMIT: u32 = 1024;
-
-/// How a transport begins its reason for calling a request invalid, if no node takes the caller's format.
-pub const WRONG_RELEASE: &str = "release: ";

@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Fenced, Overload};
+use crate::{Fenced, Overload, Rejection};
+
+/// How a transport begins its reason for calling a request invalid, if no node takes the caller's format.
+pub const WRONG_RELEASE: &str = "release: ";
 
 /// Why the archive was of no use. The log of the node that found out has the details.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -71,6 +74,46 @@ pub enum Failure {
     /// It may have taken effect, or may yet. Send it again unchanged.
     #[error("the outcome is unknown; send the request again unchanged")]
     OutcomeUnknown,
+}
+
+impl Failure {
+    /// What to tell a caller whose request was never sent, because a step that had to come first has failed so.
+    pub fn of_earlier_step(self) -> Self {
+        match self {
+            // These speak of that step, which the caller neither made nor can mend.
+            Self::OutcomeUnknown | Self::Invalid(_) => Self::Unavailable,
+            Self::TooFarAhead => Self::ClockUncertain,
+            Self::Unavailable
+            | Self::ClockUncertain
+            | Self::Overloaded
+            | Self::DiskFull
+            | Self::Denied(_)
+            | Self::Archive(_)
+            | Self::OtherCluster
+            | Self::Importing
+            | Self::Fenced(_) => self,
+        }
+    }
+}
+
+/// How a node's gateway passes a failure on to a routing client.
+impl From<Failure> for Rejection {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            // Only a client's own transport may say that it has reached another cluster.
+            Failure::Unavailable | Failure::OtherCluster => Self::Unavailable,
+            Failure::ClockUncertain => Self::ClockUncertain,
+            Failure::Overloaded => Self::Overloaded(Overload::Downstream),
+            Failure::DiskFull => Self::Overloaded(Overload::DiskFull),
+            Failure::Invalid(reason) => Self::Invalid(reason),
+            Failure::TooFarAhead => Self::TooFarAhead,
+            Failure::Denied(denial) => Self::Denied(denial),
+            Failure::Archive(fault) => Self::Archive(fault),
+            Failure::Importing => Self::Importing,
+            Failure::Fenced(fenced) => Self::Fenced(fenced),
+            Failure::OutcomeUnknown => Self::Interrupted(Vec::new()),
+        }
+    }
 }
 
 impl From<Overload> for Failure {

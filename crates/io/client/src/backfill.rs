@@ -10,17 +10,17 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use tally_ledger::{
     Error,
-    backfill::{self, Need, Progress},
+    backfill::{Need, Progress},
     keys,
 };
-use tally_types::{Contents, Failure, Request, Response, Timestamp};
+use tally_types::{Contents, Failure, Request, Timestamp};
 use tokio::{
     sync::{Mutex, OnceCell, SetOnce},
     time::{Instant, timeout, timeout_at},
 };
 
 pub use self::progress::Migration;
-use crate::{Client, Cluster, Via, confinement::census, restore::peek_contents};
+use crate::{Client, Via, confinement::census, notes::has_record, restore::peek_contents};
 
 /// How often a node reads the progress, while that is not done.
 const POLL: Duration = Duration::from_millis(100);
@@ -104,11 +104,9 @@ impl Backfill {
             return Ok(());
         }
         // A record answers the request whatever else is missing.
-        if let Some(find) = backfill::find_record(request) {
-            let client = self.0.client.with_deadline(deadline);
-            if client.cluster.call(find, Via::RouteWithRetries).await? != Response::Record(None) {
-                return Ok(());
-            }
+        let client = self.0.client.with_deadline(deadline);
+        if has_record(request, (&client.cluster, Via::RouteWithRetries)).await? {
+            return Ok(());
         }
         self.wait_until(|| false, request.may_write(), deadline).await
     }
@@ -139,13 +137,15 @@ impl Backfill {
     ) -> Result<(), Failure> {
         let wait = async {
             while !self.0.done.initialized() && !is_needless() {
-                if self.is_blank(is_writing).await == Ok(true) {
-                    return;
+                match self.is_blank(is_writing).await {
+                    Ok(true) => break,
+                    Err(error) if !error.is_passing() => return Err(error.of_earlier_step()),
+                    Ok(false) | Err(_) => _ = timeout(POLL, self.0.done.wait()).await,
                 }
-                _ = timeout(POLL, self.0.done.wait()).await;
             }
+            Ok(())
         };
-        timeout_at(deadline, wait).await.or(Err(Failure::Unavailable))
+        timeout_at(deadline, wait).await.unwrap_or(Err(Failure::Unavailable))
     }
 
     /// Whether the books have been blank since this was called. Before a write they are made to say so, and then are not.

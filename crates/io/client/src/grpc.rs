@@ -65,6 +65,14 @@ const OTHER_CLUSTER: &str = "a node of another cluster is at its address";
 )]
 struct NeedsTls;
 
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct WrongRelease(String);
+
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+struct BadAddress(std::io::Error);
+
 /// None of the given addresses led to a node that would serve this client.
 #[derive(Debug, thiserror::Error)]
 #[error("{} at {}", self.summary(), addresses.join(", "))]
@@ -82,19 +90,29 @@ impl ConnectError {
         denial(self.source.downcast_ref()?)
     }
 
-    /// Whether the client's settings for TLS do not fit a node, so that it is no use to try again.
+    /// Whether another try may succeed. If not, the token, the release, an address or the settings for TLS must change.
+    pub fn is_passing(&self) -> bool {
+        self.lasting_cause().is_none()
+    }
+
+    /// Whether the client's settings for TLS do not fit a node.
     pub fn is_tls_mismatch(&self) -> bool {
         self.source.is::<TlsMismatch>()
     }
 
     fn summary(&self) -> &'static str {
-        match self.source.downcast_ref().map(Status::code) {
-            Some(Code::Unauthenticated | Code::PermissionDenied) => "the token was refused",
-            Some(Code::FailedPrecondition) => "this client's release was refused",
-            _ if self.source.is::<NeedsTls>() => "a token is needed",
-            _ if self.is_tls_mismatch() => "no node can be trusted",
-            _ => "no node answered",
-        }
+        self.lasting_cause().unwrap_or("no node answered")
+    }
+
+    fn lasting_cause(&self) -> Option<&'static str> {
+        let causes = [
+            (self.source.is::<NeedsTls>(), "a token is needed"),
+            (self.denial().is_some(), "the token was refused"),
+            (self.source.is::<WrongRelease>(), "this client's release was refused"),
+            (self.source.is::<BadAddress>(), "no node can be"),
+            (self.is_tls_mismatch(), "no node can be trusted"),
+        ];
+        causes.into_iter().find_map(|(holds, cause)| holds.then_some(cause))
     }
 }
 
@@ -146,7 +164,7 @@ impl Client {
         let credentials = settings.credentials.clone();
         let addresses: Vec<_> = addresses.iter().map(|it| it.trim().to_owned()).collect();
         if let Err(error) = addresses.iter().try_for_each(|it| check_address(it)) {
-            return Err(ConnectError { addresses, source: error.into() });
+            return Err(ConnectError { addresses, source: BadAddress(error).into() });
         }
         let book = Arc::new(Book { given: addresses, credentials, is_import, ..Book::default() });
         let seeds = match book.refresh().await {
@@ -222,7 +240,11 @@ impl Book {
 
     /// Why no node could be reached. To a client in the clear, a secure node looks like one that died in mid-call.
     async fn explain(&self, mut source: Trouble) -> ConnectError {
-        if let Some(&mismatch) = self.mismatch.get().filter(|_| !source.is::<Status>()) {
+        let refusal = self.refusal.lock().clone();
+        // One node's refusal says more than the silence of another.
+        if let Some(Rejection::Invalid(why)) = refusal {
+            source = WrongRelease(why.trim_start_matches(WRONG_RELEASE).into()).into();
+        } else if let Some(&mismatch) = self.mismatch.get().filter(|_| !source.is::<Status>()) {
             source = mismatch.into();
         } else if self.credentials.is_none() && !source.is::<Elapsed>() {
             let probes = FuturesUnordered::from_iter(self.given.iter().map(|it| speaks_tls(it)));

@@ -439,7 +439,7 @@ async fn unnamed_endings<C: Cluster>(
 /// had nothing by then.
 fn none_by_then<T>(found: Result<Option<T>, Error>) -> Result<Option<T>, Error> {
     match found {
-        Err(Error::Fenced(_)) => Ok(None),
+        Err(Error::Fenced(tally_types::Fenced { sealed_at: Some(_) })) => Ok(None),
         found => found,
     }
 }

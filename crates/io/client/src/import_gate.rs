@@ -99,11 +99,8 @@ impl ImportGate {
         let failure = if request.may_write() {
             match timeout_at(deadline, self.catch_up(true)).await {
                 _ if self.knows(Known::Open) => return Ok(()),
-                Ok(Err(Error::Overloaded)) => Some(Failure::Overloaded),
-                Ok(Err(Error::DiskFull)) => Some(Failure::DiskFull),
-                Ok(Err(Error::Fenced(fenced))) => Some(Failure::Fenced(fenced)),
-                Ok(Err(Error::ClockUncertain)) => Some(Failure::ClockUncertain),
-                _ => Some(Failure::Unavailable),
+                Ok(Err(error)) => Some(error.of_earlier_step()),
+                Ok(Ok(())) | Err(_) => Some(Failure::Unavailable),
             }
         } else {
             let left = deadline.saturating_duration_since(Instant::now());

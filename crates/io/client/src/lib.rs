@@ -67,6 +67,7 @@ mod keys;
 mod moments;
 mod named_cursors;
 mod names;
+mod notes;
 mod open_holds;
 mod openings;
 mod ordered;
@@ -112,9 +113,10 @@ pub use tally_ledger::user_keys::{Commit, Ending, KeyRange, TransactionBuilder};
 pub use tally_ledger::{
     Account, AccountId, AccountName, AccountSpec, AsOf, AtomicBatch, Audit, AuditQuery,
     BusinessDate, Calendar, Capture, CaptureOptions, Change, Currency, Cursor, Day, Difference,
-    Entry, Error, FoundHold, Hold, HoldEnding, HoldState, HoldTerms, Invalid, Leg, Limits, Listing,
-    NewAccount, Opened, Opening, PeriodClosing, Placed, Portion, Reason, Receipt, Reference, Start,
-    State, Statement, Status, Tag, Tenant, Transfer, TransferId, TransferKey, TrialBalance,
+    Entry, Error, ErrorClass, FoundHold, Hold, HoldEnding, HoldState, HoldTerms, Invalid, Leg,
+    Limits, Listing, NewAccount, Opened, Opening, PeriodClosing, Placed, Portion, Reason, Receipt,
+    Reference, Start, State, Statement, Status, Tag, Tenant, Transfer, TransferId, TransferKey,
+    TrialBalance,
 };
 pub use tally_routing::Counters;
 pub use tally_security::{Credentials, Token};

@@ -6,7 +6,9 @@
 
 use std::borrow::Cow;
 
-use tally_ledger::{Error, MAX_BATCH_TRANSFERS, Receipt, Sequence, Sequenced, Transfer};
+use tally_ledger::{
+    Error, ErrorClass, MAX_BATCH_TRANSFERS, Receipt, Sequence, Sequenced, Transfer,
+};
 use tally_types::Response;
 
 use crate::{Client, Cluster, calendar::calendar_for, doubt::resume_call};
@@ -167,12 +169,19 @@ impl<'a, C: Cluster> OrderedBatch<'a, C> {
                     self.length = places.len() / 2;
                 }
             }
-            Err(error) if error.is_in_doubt() || places.len() == 1 => {
-                self.results[first] = Some(Err(error))
+            Err(error) if places.len() == 1 => {
+                self.results[first] =
+                    Some(resume_call(self.client, first < self.doubt_below).conclude(Err(error)));
             }
-            // The sequence may be too wide to find all its accounts free, or need a range that is down.
-            Err(error) if error.is_passing() => (self.length, self.max_length) = (1, 1),
-            Err(_) => self.length = places.len() / 2,
+            Err(error) => match error.class() {
+                ErrorClass::InDoubt | ErrorClass::Unintelligible => {
+                    self.results[first] = Some(Err(error));
+                }
+                // The sequence may be too wide to find all its accounts free, or need a range that is down.
+                ErrorClass::Transient => (self.length, self.max_length) = (1, 1),
+                // The transfers before the one at fault may still go.
+                ErrorClass::Permanent | ErrorClass::Blocked => self.length = places.len() / 2,
+            },
         }
     }
 
@@ -212,7 +221,7 @@ impl<'a, C: Cluster> OrderedBatch<'a, C> {
 }
 
 /// Runs writes one after another, each once the one before has its answer. A decline is an answer, and
-/// so is an error that a retry would only repeat. After any other error the rest are not run, and are
+/// so is a [permanent](ErrorClass::Permanent) error. After any other error the rest are not run, and are
 /// [`Error::Unavailable`], so that sending all of them again keeps the order.
 pub async fn in_order<T>(
     writes: impl Iterator<Item = impl Future<Output = Result<T, Error>>>,
@@ -228,9 +237,5 @@ pub async fn in_order<T>(
 
 /// Whether another copy of a write with this result may commit, so that no later write may be sent before then.
 pub fn stops_an_ordered_batch<T>(result: &Result<T, Error>) -> bool {
-    match result {
-        Ok(_) => false,
-        Err(Error::Invalid(invalid)) => invalid.is_premature,
-        Err(error) => error.is_passing() || error.is_in_doubt(),
-    }
+    result.as_ref().is_err_and(|error| error.class() != ErrorClass::Permanent)
 }

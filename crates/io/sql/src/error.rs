@@ -100,7 +100,9 @@ impl Error {
             Self::IdleBlock => "25P03",
             Self::Crowded => "53300",
             Self::Limit(_) => "54000",
-            Self::Connect(_) => "57P03",
+            Self::Connect(error) if error.is_passing() => "57P03",
+            // PostgreSQL's "server rejected establishment of connection".
+            Self::Connect(_) => "08004",
             Self::Cluster(error) => cluster_code(error),
             Self::Syntax(_) => "42601",
             Self::Query(error) => query_code(error),
@@ -131,17 +133,19 @@ pub fn from_scan(error: tally_client::Error) -> DataFusionError {
 }
 
 fn cluster_code(error: &tally_client::Error) -> &'static str {
+    use tally_client::Error::*;
     match error {
-        tally_client::Error::Invalid(_) => "22023",
-        tally_client::Error::Denied(Denial::Unauthenticated) => "28000",
-        tally_client::Error::Denied(Denial::Forbidden) => "42501",
+        Invalid(_) => "22023",
+        Denied(Denial::Unauthenticated) => "28000",
+        Denied(Denial::Forbidden) => "42501",
         // PostgreSQL's "snapshot too old".
-        tally_client::Error::HistoryChanged(_) => "72000",
+        HistoryChanged(_) => "72000",
         // Its "object not in prerequisite state".
-        tally_client::Error::Fenced(_) => "55000",
-        tally_client::Error::Unintelligible => "XX000",
+        Fenced(_) => "55000",
+        Unintelligible | IdConflict(_) => "XX000",
         // Worth trying again.
-        _ => "57P03",
+        Overloaded | DiskFull | Unavailable | ClockUncertain | Archive(_) | Importing
+        | OutcomeUnknown | ReasonArchived(_) => "57P03",
     }
 }
 

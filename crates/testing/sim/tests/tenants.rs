@@ -364,3 +364,40 @@ fn a_span_that_was_listed_after_its_rows_is_in_doubt_once_the_action_log_is_lost
         assert!(census.is_done() && !census.has_doubts());
     }
 }
+
+/// Only the ranges of the notes have a fence, as while one is being raised or called off.
+struct NotesFenced(SimClient, Failure);
+
+impl Cluster for NotesFenced {
+    async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
+        match &request {
+            Request::Data(DataRequest::Write(_)) => Err(self.1.clone()),
+            _ => self.0.call(request, via).await,
+        }
+    }
+}
+
+#[test]
+fn without_its_note_a_retry_gets_its_outcome_and_a_new_payment_is_refused() {
+    let fenced = |sealed_at| Failure::Fenced(tally_types::Fenced { sealed_at });
+    let tenant: Tenant = SPAN.parse().unwrap();
+    for failure in [fenced(None), fenced(Some(Timestamp(1))), Failure::DiskFull] {
+        for caller in [None, Some(tenant)] {
+            let mut scene = scene();
+            let (paid, new) = (payment("paid", ALICE, "a"), payment("new", ALICE, "b"));
+            let cluster = NotesFenced(scene.client.runtime().clone(), failure.clone());
+            let [first, retry, refused] = scene.finish(async move {
+                let (before, after) =
+                    (Mediator::new(Vec::new), Mediator::new(move || vec![tenant]));
+                [
+                    before.call(None, &cluster.0, paid.request(), Via::Route).await,
+                    after.call(caller, &cluster, paid.request(), Via::Route).await,
+                    after.call(caller, &cluster, new.request(), Via::Route).await,
+                ]
+            });
+            assert_eq!(retry, Ok(first.unwrap()));
+            assert_eq!(refused, Err(failure.clone()));
+            assert_eq!(scene.balance(ALICE), Scene::FUNDS - 1);
+        }
+    }
+}

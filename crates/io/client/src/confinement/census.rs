@@ -11,7 +11,7 @@ use tally_types::{
 };
 
 use super::{INDEX_PAGE, commits};
-use crate::{Cluster, Via, cluster::WINDOW, history::history_of};
+use crate::{Cluster, Via, cluster::WINDOW, history::history_of, notes};
 
 /// How many pages are read for each write of the census's row, unless one takes many look-ups.
 const PAGES_PER_STEP: usize = 8;
@@ -45,17 +45,17 @@ impl CensusCopy {
     }
 
     /// Takes a step for a request that needs the census done, unless another request is at it. Returns it if it is done then.
-    pub async fn hasten(&self, way: (&impl Cluster, Via)) -> Option<Arc<Census>> {
-        let _turn = self.loading.try_lock()?;
-        _ = advance(&*self.read(way).await.ok()?, way).await;
-        self.read(way).await.ok().filter(|census| census.is_done())
+    pub async fn hasten(&self, way: (&impl Cluster, Via)) -> Result<Option<Arc<Census>>, Failure> {
+        let Some(_turn) = self.loading.try_lock() else { return Ok(None) };
+        advance(&*self.read(way).await?, way).await.map_err(Failure::of_earlier_step)?;
+        Ok(Some(self.read(way).await?).filter(|census| census.is_done()))
     }
 
     /// Reads the census anew, and settles its doubts about these `holders` of tokens, whose spans must be on the list.
     pub async fn confirm(
         &self,
         holders: &[Tenant],
-        way @ (cluster, via): (&impl Cluster, Via),
+        way: (&impl Cluster, Via),
     ) -> Result<Arc<Census>, Failure> {
         for _ in 0..MAX_TRIES {
             let stored = self.read(way).await?;
@@ -63,8 +63,7 @@ impl CensusCopy {
             if confirmed == *stored {
                 return Ok(stored);
             }
-            // The next read tells how this went.
-            _ = cluster.call(confirmed.replacing(Some(&stored)), via).await;
+            notes::write(confirmed.replacing(Some(&stored)), way).await?;
         }
         Err(Failure::Unavailable)
     }
@@ -90,8 +89,7 @@ impl CensusCopy {
             };
             // Small books are done at once. What this leaves is scanned in the background.
             _ = step(&mut census, (cluster, Via::RouteBriefly)).await;
-            // The next read tells how this went. The caller's own write has not been sent, and is in no doubt.
-            _ = cluster.call(census.replacing(stored.as_ref()), via).await;
+            notes::write(census.replacing(stored.as_ref()), (cluster, via)).await?;
         }
         Err(Failure::Unavailable)
     }

@@ -27,7 +27,7 @@ use super::{
     commits,
     unique::{self, Rival},
 };
-use crate::{Cluster, Via, doubt::OneCall};
+use crate::{Cluster, Via, doubt::OneCall, notes};
 
 /// How often one request reads the list, if others keep adding to it.
 const MAX_TRIES: usize = 32;
@@ -80,14 +80,24 @@ impl Mediator {
         match (tenant, Access::of_unconfined(&request), request) {
             (Some(tenant), access, request) => {
                 let is_giving = access != Access::Direct;
-                if is_giving && tenant.access(&request) != Access::Forbidden {
-                    self.list_with(&[tenant], (cluster, via)).await?;
+                if is_giving
+                    && tenant.access(&request) != Access::Forbidden
+                    && let Err(failure) = self.list_with(&[tenant], (cluster, via)).await
+                {
+                    notes::excuse_retry(failure, &request, (cluster, via)).await?;
                 }
                 call_for(tenant, cluster, request, via).await
             }
             (None, Access::Direct, request) => cluster.call(request, via).await,
             (None, Access::Mediated, Request::Data(DataRequest::Commit(transaction))) => {
-                self.commit(&transaction, (cluster, via)).await
+                match self.commit(&transaction, (cluster, via)).await {
+                    Ok(response) => Ok(response),
+                    Err(failure) => {
+                        let request = DataRequest::Commit(transaction).into();
+                        notes::excuse_retry(failure, &request, (cluster, via)).await?;
+                        cluster.call(request, via).await
+                    }
+                }
             }
             (None, ..) => Err(FORBIDDEN),
         }
@@ -157,7 +167,7 @@ impl Mediator {
         // It may have been refused only because the census is unfinished.
         if result == Err(Failure::Unavailable)
             && !census.is_done()
-            && let Some(done) = self.census.hasten(way).await
+            && let Some(done) = self.census.hasten(way).await?
         {
             result = self.commit_under(&done, sent, way).await;
             census = done;
@@ -209,7 +219,7 @@ impl Mediator {
     async fn list_with(
         &self,
         tenants: &[Tenant],
-        way @ (cluster, via): (&impl Cluster, Via),
+        way: (&impl Cluster, Via),
     ) -> Result<Arc<Namespaces>, Failure> {
         let has_all = |list: &Arc<Namespaces>| tenants.iter().all(|tenant| list.has(*tenant));
         let copy = || Some(self.copy.lock().clone()).filter(has_all);
@@ -225,8 +235,7 @@ impl Mediator {
             if has_all(&list) {
                 return Ok(list);
             }
-            // The next read tells how this went. The caller's own write has not been sent, and is in no doubt.
-            _ = cluster.call(list.adding(tenants), via).await;
+            notes::write(list.adding(tenants), way).await?;
         }
         Err(Failure::Overloaded)
     }

@@ -97,3 +97,49 @@ fn a_refusal_that_is_not_recorded_is_in_doubt_behind_a_lost_copy() {
     let result = block_on(Client::over(Stopping).commit_in_order(&[pay("a")]));
     assert_eq!(result, Err((0, Error::OutcomeUnknown)));
 }
+
+/// Refuses every commit that has the transfer `refused`, and counts those that it takes.
+struct Refusing {
+    failure: Failure,
+    taken: std::cell::Cell<usize>,
+}
+
+impl Cluster for Refusing {
+    async fn call(&self, request: Request, _: Via) -> Result<Response, Failure> {
+        let Request::Data(DataRequest::Commit(sent)) = &request else { panic!("{request:?}") };
+        let refused = record(pay("refused").request(), Outcome::Committed).0;
+        if sent.id == refused || sent.ops.iter().any(|op| op.key == refused) {
+            return Err(self.failure.clone());
+        }
+        self.taken.set(self.taken.get() + 1);
+        Ok(match sent.first_lead() {
+            Some(_) => Response::Sequenced(Timestamp(1000)),
+            None => Response::Record(Some(record(request, Outcome::Committed).1)),
+        })
+    }
+}
+
+#[test]
+fn an_ordered_batch_goes_on_only_after_an_answer_that_no_copy_can_change() {
+    for (failure, goes_on) in [
+        (Failure::Fenced(Fenced { sealed_at: None }), false),
+        (Failure::Fenced(Fenced { sealed_at: Some(Timestamp(5)) }), false),
+        (Failure::Denied(Denial::Unauthenticated), false),
+        (Failure::OtherCluster, false),
+        (Failure::Invalid(format!("{WRONG_RELEASE}it is too old")), false),
+        (Failure::Importing, false),
+        (Failure::Denied(Denial::Forbidden), true),
+        (Failure::Invalid("legs: are wrong".into()), true),
+    ] {
+        for length in [2, 20] {
+            let mut transfers: Vec<_> = (0..length).map(|id| pay(&id.to_string())).collect();
+            transfers[0] = pay("refused");
+            let client = Client::over(Refusing { failure: failure.clone(), taken: 0.into() });
+            let results = block_on(client.transfers_in_order(&transfers));
+            assert_eq!(results[0], Err(failure.clone().into()));
+            assert_eq!(client.cluster().taken.get() > 0, goes_on, "{failure:?}");
+            let rest = if goes_on { None } else { Some(&tally_client::Error::Unavailable) };
+            assert!(results[1..].iter().all(|it| it.as_ref().err() == rest), "{results:?}");
+        }
+    }
+}

@@ -108,6 +108,24 @@ fn calls_fail_for_good_once_no_node_is_of_a_format_that_the_client_knows() {
     format.fetch_add(1, SeqCst);
     let error = runtime.block_on(client.balance(AccountId(7), When::Now)).unwrap_err();
     assert!(!error.is_passing() && error.to_string().contains("too new"), "{error}");
+    assert_eq!(error.clone().blaming("cursor"), error);
+}
+
+#[test]
+fn only_silence_is_worth_another_try_at_connecting() {
+    let (runtime, format) = (Runtime::new().unwrap(), Arc::new(AtomicU8::new(FORMATS.newest + 1)));
+    let (_node, newer) = serve_as(Service(NodeId(1), Nodes::new(), Leader::default(), format));
+    // It takes connections, and never answers.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let silent = listener.local_addr().unwrap().to_string();
+    let refusal = |addresses: &[&str]| {
+        runtime.block_on(Client::connect(addresses.iter().copied())).unwrap_err()
+    };
+    assert!(refusal(&[&silent]).is_passing());
+    assert!(!refusal(&["no address:at all"]).is_passing());
+    let error = refusal(&[&newer, &silent]);
+    let why = std::error::Error::source(&error).unwrap().to_string();
+    assert!(!error.is_passing() && why.starts_with("the cluster's format"), "{error}: {why}");
 }
 
 /// One address that leads to `first`, and from then on to `rest`.

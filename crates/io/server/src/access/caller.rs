@@ -232,16 +232,9 @@ pub(super) async fn write_entry(
                     return Ok(());
                 }
             }
-            Err(
-                failure @ (Failure::Overloaded
-                | Failure::DiskFull
-                | Failure::ClockUncertain
-                | Failure::Fenced(_)),
-            ) => {
-                return Err(failure);
-            }
+            Ok(_) => break,
             // The row may have been written, but the operation has not been begun.
-            _ => break,
+            Err(failure) => return Err(failure.of_earlier_step()),
         }
     }
     Err(Failure::Unavailable)
@@ -270,6 +263,10 @@ impl Cluster for OnBehalf {
 
     fn tenant(&self) -> Option<Tenant> {
         self.gateway.cluster().tenant()
+    }
+
+    fn final_history(&self) -> Option<&std::sync::OnceLock<Arc<tally_client::History>>> {
+        self.gateway.cluster().final_history()
     }
 
     fn final_calendar(&self) -> Option<&std::sync::OnceLock<Arc<tally_client::Calendar>>> {

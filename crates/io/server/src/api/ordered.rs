@@ -7,7 +7,9 @@ use futures::{
     future::{join_all, ready},
     stream,
 };
-use tally_client::{self as client, Client, Cluster, Error, Via, stops_an_ordered_batch};
+use tally_client::{
+    self as client, Client, Cluster, Error, ErrorClass, Via, stops_an_ordered_batch,
+};
 use tally_types::{Failure, Request, Response};
 
 use super::{Api, Result};
@@ -29,7 +31,7 @@ impl Api {
         transfers: impl Iterator<Item = Result<Transfer>>,
     ) -> Vec<Result<Receipt>> {
         let transfers = Vec::from_iter(transfers);
-        let mut results = self.earlier_results(&transfers).await;
+        let mut results = self.earlier_results(caller, &transfers).await;
         let mut stretches = Vec::<Vec<_>>::new();
         for transfer in transfers.iter().skip(results.len()).cloned() {
             match stretches.last_mut() {
@@ -46,28 +48,31 @@ impl Api {
             }
             results.resize(end, Err(Error::Unavailable));
         }
-        let premature = results
-            .iter()
-            .position(|it| matches!(it, Err(Error::Invalid(invalid)) if invalid.is_premature));
-        results.truncate(premature.map_or(results.len(), |premature| premature + 1));
+        let is_blocked = |error: &Error| error.class() == ErrorClass::Blocked;
+        let blocked = results.iter().position(|it| it.as_ref().is_err_and(is_blocked));
+        results.truncate(blocked.map_or(results.len(), |blocked| blocked + 1));
         let results = results.into_iter().map(|result| Ok(Receipt::new("committed", result??)));
         let mut results = Vec::from_iter(results);
-        if let Some(premature) = premature {
-            let known = self.known_receipts(&transfers[premature + 1..]).await;
+        if let Some(blocked) = blocked {
+            let known = self.known_receipts(caller, &transfers[blocked + 1..]).await;
             results.extend(known.into_iter().map(|receipt| {
-                receipt.map(|it| Receipt::new("committed", it)).ok_or_else(|| held_up_by(premature))
+                receipt.map(|it| Receipt::new("committed", it)).ok_or_else(|| held_up_by(blocked))
             }));
-            results.resize_with(transfers.len(), || Err(held_up_by(premature)));
+            results.resize_with(transfers.len(), || Err(held_up_by(blocked)));
         }
         results
     }
 
-    /// The receipts that these transfers have already, up to the first that cannot be looked up now. Release 05fafd51
-    /// went on after an unknown name, and a client may have sent the rest without it.
-    async fn known_receipts(&self, transfers: &[Result<Transfer>]) -> Vec<Option<client::Receipt>> {
+    /// The receipts that these transfers have already, up to the first that cannot be looked up now. Earlier releases
+    /// went on after an unknown name or a fence, and a client may have sent the rest by themselves.
+    async fn known_receipts(
+        &self,
+        caller: &Caller,
+        transfers: &[Result<Transfer>],
+    ) -> Vec<Option<client::Receipt>> {
         let look_up = |place: usize| async move {
             let Ok(transfer) = &transfers[place] else { return Ok(None) };
-            self.outcome_of(transfer.clone()).await
+            self.outcome_of(caller, transfer.clone()).await
         };
         let look_ups = stream::iter(0..transfers.len()).map(look_up).buffered(LOOK_UP_WINDOW);
         let answered = look_ups.take_while(|it| ready(!it.as_ref().is_err_and(Error::is_passing)));
@@ -76,15 +81,21 @@ impl Api {
 
     async fn outcome_of(
         &self,
+        caller: &Caller,
         transfer: Transfer,
     ) -> std::result::Result<Option<client::Receipt>, Error> {
+        self.may_go_on(caller)?;
         let client = self.client();
         client.outcome_of(&transfer.resolve(&client).await?).await
     }
 
     /// The outcomes that the first of these transfers have already. Reversals, sweeps and forced transfers go one
     /// by one, so without this a retry of many would take most of its time to get back to where the last try was.
-    async fn earlier_results(&self, transfers: &[Result<Transfer>]) -> Vec<Item<client::Receipt>> {
+    async fn earlier_results(
+        &self,
+        caller: &Caller,
+        transfers: &[Result<Transfer>],
+    ) -> Vec<Item<client::Receipt>> {
         let goes_alone = |it: &&Transfer| it.reverses.is_some() || it.up_to() || it.force();
         let mut results = Vec::new();
         if transfers.iter().flatten().filter(goes_alone).count() <= FEW_ALONE {
@@ -95,7 +106,7 @@ impl Api {
                 Ok(transfer) => transfer.clone(),
                 Err(malformed) => return Some(Ok(Err(malformed.clone()))),
             };
-            let found = self.outcome_of(transfer).await.transpose()?.map(Ok);
+            let found = self.outcome_of(caller, transfer).await.transpose()?.map(Ok);
             Some(found).filter(|it| !stops_an_ordered_batch(it))
         };
         let mut look_ups = stream::iter(0..transfers.len()).map(look_up).buffered(LOOK_UP_WINDOW);
@@ -141,10 +152,10 @@ impl Api {
     }
 }
 
-/// The problem of a transfer that follows an unknown name or original. Its `field` tells a client that a retry alone will not help.
+/// The problem of a transfer that follows a [blocked](ErrorClass::Blocked) one. Its `field` tells a client that a retry alone will not help.
 fn held_up_by(place: usize) -> Problem {
     let field = format!("transfers[{place}]");
-    let detail = format!("it was not sent, since it must follow {field}, which is invalid for now");
+    let detail = format!("it was not sent, since it must follow {field}, which has no outcome yet");
     Problem { field: Some(field), ..Problem::because(Error::Unavailable, &detail) }
 }
 
@@ -156,12 +167,7 @@ struct Stepwise<'a> {
 
 impl Cluster for Stepwise<'_> {
     async fn call(&self, request: Request, via: Via) -> std::result::Result<Response, Failure> {
-        match self.api.may_go_on(self.caller) {
-            Ok(()) => {
-                self.caller.acting_through(self.api.client()).cluster().call(request, via).await
-            }
-            Err(Error::Denied(denial)) => Err(Failure::Denied(denial)),
-            Err(_) => Err(Failure::Unavailable),
-        }
+        self.api.may_go_on(self.caller).map_err(Error::of_earlier_step)?;
+        self.caller.acting_through(self.api.client()).cluster().call(request, via).await
     }
 }

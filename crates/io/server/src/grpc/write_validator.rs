@@ -11,8 +11,8 @@ use futures::future::try_join_all;
 use tally_client::{Client, Cluster, Error, Via};
 use tally_ledger::{Access, Premise, actions::Operation};
 use tally_types::{
-    Call, Contents, DataRequest, Failure, MAX_BACKUP_LEAD, Overload, RangeRequest, Rejection,
-    Reply, Request, Restore, limits::MAX_READ_AHEAD,
+    Call, Contents, DataRequest, MAX_BACKUP_LEAD, Overload, RangeRequest, Rejection, Reply,
+    Request, Restore, limits::MAX_READ_AHEAD,
 };
 use tokio::{
     sync::{Mutex, Semaphore},
@@ -84,7 +84,7 @@ impl WriteValidator {
                         let result = gateway.cluster().call(call.request, Via::Route).await;
                         calls.refuse(vec![Reply {
                             id: call.id,
-                            result: result.map_err(as_own_rejection),
+                            result: result.map_err(Rejection::from),
                         }]);
                     }
                     Ok(_room) => calls.post(vec![call]).await,
@@ -110,16 +110,13 @@ impl WriteValidator {
             self.check_step(step).await?;
             if let Restore::Finish(.., gaps) = &**step {
                 // The range will stamp above these.
-                let clock = self.gateway.clock().await.or(Err(Rejection::Unavailable))?;
+                let clock = self.gateway.clock().await.map_err(rejection)?;
                 if gaps.iter().any(|gap| gap.resumed > clock.latest + MAX_READ_AHEAD) {
                     return Err(Rejection::Invalid("restore: a gap ends in the future".into()));
                 }
             }
         }
-        caller.confirm().map_err(|error| match error {
-            Error::Denied(denial) => Rejection::Denied(denial),
-            _ => Rejection::Unavailable,
-        })
+        caller.confirm().map_err(rejection)
     }
 
     /// Holds a restore to the order of its steps. A range can tell only that it is blank itself, and a
@@ -127,7 +124,7 @@ impl WriteValidator {
     async fn check_step(&self, step: &Restore) -> Result<(), Rejection> {
         let refuse = |why: &str| Err(Rejection::Invalid(format!("restore: {why}")));
         if let (Restore::Advance(..), Some((backup, _))) = (step, step.contents().shut_for()) {
-            let clock = self.gateway.clock().await.or(Err(Rejection::Unavailable))?;
+            let clock = self.gateway.clock().await.map_err(rejection)?;
             // The client has asked another clock, which may be a little ahead of this one.
             if backup > clock.latest + 2 * MAX_BACKUP_LEAD {
                 return refuse("the backup is from the future");
@@ -149,9 +146,9 @@ impl WriteValidator {
             return Ok(());
         }
         // Once the first range is past layer zero, some node has made this check already.
-        let first = self.gateway.first_contents().await.or(Err(Rejection::Unavailable))?;
+        let first = self.gateway.first_contents().await.map_err(rejection)?;
         if !is_past_shutting(first) {
-            let ranges = self.gateway.range_contents().await.or(Err(Rejection::Unavailable))?;
+            let ranges = self.gateway.range_contents().await.map_err(rejection)?;
             let is_shut = |range| is_past_shutting(range) || (range == first && first.is_shut());
             if !ranges.into_iter().all(is_shut) {
                 return refuse("not every range has been shut for this backup");
@@ -167,10 +164,7 @@ impl WriteValidator {
         }
         let mut calendar = Arc::default();
         if premises.iter().any(Premise::needs_calendar) {
-            calendar = self.gateway.settled_calendar().await.map_err(|error| match error {
-                Error::Fenced(fenced) => Rejection::Fenced(fenced),
-                _ => Rejection::Unavailable,
-            })?;
+            calendar = self.gateway.settled_calendar().await.map_err(rejection)?;
         }
         let calendar = &calendar;
         let checks = premises.iter().map(|premise| async move {
@@ -182,26 +176,7 @@ impl WriteValidator {
     }
 }
 
-/// What to answer a call with, if the gateway has made that very call, and it has failed.
-fn as_own_rejection(failure: Failure) -> Rejection {
-    match failure {
-        Failure::OutcomeUnknown => Rejection::Interrupted(Vec::new()),
-        Failure::Invalid(reason) => Rejection::Invalid(reason),
-        Failure::TooFarAhead => Rejection::TooFarAhead,
-        other => rejection(other),
-    }
-}
-
 /// What to answer a call with, if something that had to come before it has failed.
-fn rejection(failure: Failure) -> Rejection {
-    match failure {
-        Failure::Overloaded => Rejection::Overloaded(Overload::Downstream),
-        Failure::DiskFull => Rejection::Overloaded(Overload::DiskFull),
-        Failure::ClockUncertain => Rejection::ClockUncertain,
-        Failure::Denied(denial) => Rejection::Denied(denial),
-        Failure::Archive(fault) => Rejection::Archive(fault),
-        Failure::Importing => Rejection::Importing,
-        Failure::Fenced(fenced) => Rejection::Fenced(fenced),
-        _ => Rejection::Unavailable,
-    }
+fn rejection(error: impl Into<Error>) -> Rejection {
+    error.into().of_earlier_step().into()
 }
