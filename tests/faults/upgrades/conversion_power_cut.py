@@ -33,9 +33,9 @@ with Rig(3) as rig:
             break
         for node in converting:
             node.points.disk()
-            # A cut before the old log is renamed undoes all the steps so far, and a later one does not.
-            is_renamed = Path(node.data, "store/log.converted").exists()
-            node.points.arm("* */node/store*", random.randint(2, 6) if is_renamed else step)
+            # A cut before the copy is committed undoes all the steps so far, and a later one does not.
+            is_committed = any(Path(node.data, "store/log").glob("converted*"))
+            node.points.arm("* */node/store*", random.randint(2, 12) if is_committed else step)
             node.start()
         if not until(lambda: all(node.points.hit for node in rig.all if node.alive), 30):
             undecided(f"a node made fewer than {step} calls")
@@ -52,6 +52,7 @@ with Rig(3) as rig:
         (broken if wrong == 0 else holds)(f"ready: {is_ready}; wrong balances: {wrong}")
     if wrong != 0 or any(node.set_aside for node in rig.all):
         broken(f"wrong balances: {wrong}; {[(node.set_aside, node.log[-300:]) for node in rig.all]}")
-    if left := [str(path) for node in rig.all for path in Path(node.data, "store").glob("log.*")]:
+    folders = [path for node in rig.all for path in Path(node.data, "store").glob("log*/**/*") if path.is_dir()]
+    if left := [str(path) for path in folders if path.name != "mirror"]:
         broken(f"{left} are left behind")
     holds(f"{books.acknowledged} transfers outlived {cuts} cuts")

@@ -144,6 +144,10 @@ impl DataDir {
         open().with_context(|| format!("cannot use the data directory {}", path.display()))
     }
 
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     /// Where the store is, or will be.
     pub fn store(&self) -> PathBuf {
         self.path.join("store")
@@ -193,31 +197,13 @@ impl DataDir {
         Ok(Seal::parse(&text).unwrap_or_default())
     }
 
-    /// Moves a part of the store to a new folder, whose name starts with `kind`.
-    pub fn set_part_aside(&self, part: &str, kind: &str) -> io::Result<PathBuf> {
-        let aside = self.next_folder(kind)?;
-        fs::create_dir(&aside)?;
-        fs::rename(self.store().join(part), aside.join(part))?;
-        [&aside, &self.path, &self.store()].iter().try_for_each(|it| File::open(it)?.sync_all())?;
-        Ok(aside)
-    }
-
-    fn next_folder(&self, kind: &str) -> io::Result<PathBuf> {
-        let folder = |number: u64| self.path.join(format!("{kind}-{number}"));
-        let mut number = 1;
-        while exists(&folder(number))? {
-            number += 1;
-        }
-        Ok(folder(number))
-    }
-
     /// Moves the store away, so that the node starts empty. It must not be open, and its ranges must be
     /// able to spare it.
     pub fn set_aside(&self, reason: &str) -> io::Result<()> {
         if !exists(&self.store())? {
             return Ok(());
         }
-        let aside = self.next_folder("damaged")?;
+        let aside = unused_path(&self.path, "damaged")?;
         fs::rename(self.store(), &aside)?;
         // It must not pass for current if it is moved back.
         drop(fs::remove_file(aside.join("seal")));
@@ -350,6 +336,16 @@ impl fmt::Display for FormatMark {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "format {}", self.0)
     }
+}
+
+/// The first name of `kind-1`, `kind-2` and so on that is not in `folder`.
+pub(crate) fn unused_path(folder: &Path, kind: &str) -> io::Result<PathBuf> {
+    let path = |number: u64| folder.join(format!("{kind}-{number}"));
+    let mut number = 1;
+    while exists(&path(number))? {
+        number += 1;
+    }
+    Ok(path(number))
 }
 
 /// How the `identity` file names a node.

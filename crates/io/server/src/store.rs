@@ -2,6 +2,7 @@
 
 mod formats;
 mod repair;
+mod replacement;
 
 use std::{
     fs,

@@ -48,7 +48,7 @@ impl DiskLog {
 
     /// As [`open`](Self::open), with other settings.
     pub fn open_with(dir: impl AsRef<Path>, options: LogOptions) -> Result<Self> {
-        let log = Arc::new(open(dir.as_ref(), options)?);
+        let log = Arc::new(open(dir.as_ref(), DiskFolder::new(dir.as_ref()), options)?);
         let ((wake, woken), kept) = (mpsc::sync_channel(1), Arc::clone(&log));
         let work = move || woken.iter().for_each(|()| kept.do_upkeep());
         let thread = thread::Builder::new().name("log-upkeep".into()).spawn(work);
@@ -64,13 +64,13 @@ impl DiskLog {
         Ok(format::is_marked(dir, old::FORMAT) || format::holds(dir, old::is_own)?)
     }
 
-    /// Copies all that can be read of a log that is old or damaged to a new one, in the empty folder `new`.
-    /// It changes no file of the original. `record` is the range without whose last entry the
+    /// Copies all that can be read of a log that is old or damaged to a new one, in the empty folder `new`, whose
+    /// mirror is in `new_mirror`. It changes no file of the original. `record` is the range without whose last entry the
     /// log's owner knows that it has forgotten something.
-    pub fn copy(original: &Path, new: &Path, record: RangeId) -> Result<Copied> {
+    pub fn copy(original: &Path, [new, new_mirror]: [&Path; 2], record: RangeId) -> Result<Copied> {
         let is_old = Self::is_old(original)?;
         format::refuse_another(original, if is_old { old::FORMAT } else { FORMAT })?;
-        let log = open(new, LogOptions::default())?;
+        let log = open(new, DiskFolder::mirrored_in(new, new_mirror), LogOptions::default())?;
         let is_whole = match is_old {
             true => old::copy(original, &log, record)?,
             false => Import::salvage(&DiskFolder::new(original), &log, record)?,
@@ -98,12 +98,12 @@ impl DiskLog {
     }
 }
 
-fn open(dir: &Path, options: LogOptions) -> Result<SegmentedLog<DiskFolder>> {
+fn open(dir: &Path, folder: DiskFolder, options: LogOptions) -> Result<SegmentedLog<DiskFolder>> {
     if DiskLog::is_old(dir)? {
         return Err(format::mismatch(dir, "has an earlier release's log", FORMAT));
     }
     format::check_or_mark(dir, FORMAT)?;
-    let (log, repairs) = SegmentedLog::open(DiskFolder::new(dir), options, rand::random())?;
+    let (log, repairs) = SegmentedLog::open(folder, options, rand::random())?;
     let (dir, files, lost_entries) = (dir.display(), repairs.files, repairs.lost_entries);
     if lost_entries > 0 {
         tracing::error!(%dir, lost_entries, "the log has lost entries; it has every vote");

@@ -96,7 +96,8 @@ fn folder_with(image: &Image) -> TempDir {
 fn convert(image: &Image) -> (Copied, Contents) {
     let (old, new) = (folder_with(image), temporary());
     assert!(DiskLog::is_old(old.path()).unwrap());
-    let copied = DiskLog::copy(old.path(), new.path(), RECORD).unwrap();
+    let copied =
+        DiskLog::copy(old.path(), [new.path(), &new.path().join("mirror")], RECORD).unwrap();
     assert!(image_of(old.path()) == *image && !DiskLog::is_old(new.path()).unwrap());
     (copied, log_contents(&DiskLog::open(&new).unwrap()))
 }

@@ -121,7 +121,8 @@ fn the_copy_of_a_log_says_what_it_lacks() {
         bytes[page * PAGE] ^= 1;
         fs::write(file, &bytes).unwrap();
 
-        assert_eq!(DiskLog::copy(dir.path(), new.path(), RECORD).unwrap(), expected);
+        let copied = DiskLog::copy(dir.path(), [new.path(), &new.path().join("mirror")], RECORD);
+        assert_eq!(copied.unwrap(), expected);
         outlines.retain(|(range, _)| *range != RECORD || expected != Copied::Part);
         assert_eq!(DiskLog::open(&new).unwrap().recover().unwrap(), outlines);
         assert!(fs::read(file).unwrap() == bytes);

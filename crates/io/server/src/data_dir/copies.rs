@@ -75,7 +75,8 @@ fn sync(path: &Path) -> io::Result<()> {
     })
 }
 
-/// The engine's table files are nearly all of a store, and are never rewritten, so those are only linked.
+/// The engine's table files are nearly all of a store, and are never rewritten, so those are only linked,
+/// unless the engine has a volume of its own.
 fn copy_folder(folder: &Path, copy: &Path) -> io::Result<()> {
     for entry in walk(folder, usize::MAX) {
         let entry = entry?;
@@ -84,7 +85,10 @@ fn copy_folder(folder: &Path, copy: &Path) -> io::Result<()> {
         if entry.file_type().is_dir() {
             fs::create_dir_all(to)?;
         } else if from.extension() == Some("sst".as_ref()) {
-            fs::hard_link(from, to)?;
+            match fs::hard_link(from, &to) {
+                Err(error) if error.kind() == ErrorKind::CrossesDevices => _ = fs::copy(from, to)?,
+                linked => linked?,
+            }
         } else {
             fs::copy(from, to)?;
         }

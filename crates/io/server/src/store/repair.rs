@@ -8,68 +8,47 @@
 //!
 //! The node sees the second for itself, by what the log and the engine know of each other.
 //!
-//! The original is not changed until the copy is durable. It is then renamed, and the copy takes its
-//! name. So a start after a power cut finds the original and begins again, or finds a complete copy.
+//! The original is not changed until the copy is durable. So a start after a power cut finds the original
+//! and begins again, or finds a complete copy and finishes its [`Replacement`].
 
-use std::{
-    fs::{self, File},
-    io,
-    path::Path,
-};
+use std::{io, path::Path};
 
 use tally_node::STORE_RECORD;
 use tally_storage::{Error, Log, Result};
 use tally_storage_disk::{Copied, DiskLog};
 
-use super::LOG;
+use super::{
+    LOG,
+    replacement::{Kind, Replacement},
+};
 use crate::data_dir::DataDir;
 
-/// The copy of a log. It is complete if there is no log.
-const NEW_LOG: &str = "log.new";
-/// An earlier release's log, all of which has been copied.
-const CONVERTED_LOG: &str = "log.converted";
-
 pub fn open_log(dir: &DataDir) -> Result<DiskLog> {
-    let (log, new) = (dir.store().join(LOG), dir.store().join(NEW_LOG));
-    settle_new_log(dir).map_err(io_error)?;
+    let (log, replacement) = (dir.store().join(LOG), Replacement::of(dir));
+    replacement.settle().map_err(io_error)?;
     let is_old = DiskLog::is_old(&log)?;
     let reason = match (!is_old).then(|| open_and_check(&log)) {
         None => "an earlier release's log cannot all be read".into(),
         Some(Err(Error::Corrupt(reason))) => reason,
         Some(opened) => return opened,
     };
-    let copied = DiskLog::copy(&log, &new, STORE_RECORD)?;
-    if is_old && copied == Copied::All {
-        let renamed = fs::rename(&log, dir.store().join(CONVERTED_LOG));
-        renamed.and_then(|()| sync_store(dir)).map_err(io_error)?;
-        tracing::info!("converted the log of an earlier release");
-    } else {
-        let (kind, votes) = match copied {
-            Copied::All | Copied::Outlines => ("salvaged", "it has every vote"),
-            Copied::Part => ("damaged", "it may have forgotten something"),
+    let [new, new_mirror] = replacement.begin().map_err(io_error)?;
+    let kind = match DiskLog::copy(&log, [&new, &new_mirror], STORE_RECORD)? {
+        Copied::All if is_old => Kind::Converted,
+        Copied::All | Copied::Outlines => Kind::Salvaged,
+        Copied::Part => Kind::Damaged,
+    };
+    let old = replacement.commit(kind).and_then(|()| replacement.settle()).map_err(io_error)?;
+    if let Some(old) = old {
+        let votes = match kind {
+            Kind::Damaged => "it may have forgotten something",
+            Kind::Converted | Kind::Salvaged => "it has every vote",
         };
-        let old = dir.set_part_aside(LOG, kind).map_err(io_error)?;
         tracing::error!(reason, ?old, "salvaged what is left of a damaged log; {votes}");
+    } else {
+        tracing::info!("converted the log of an earlier release");
     }
-    settle_new_log(dir).map_err(io_error)?;
     open_and_check(&log)
-}
-
-/// Puts a complete copy in the log's place, or deletes one that may not be complete.
-fn settle_new_log(dir: &DataDir) -> io::Result<()> {
-    let [log, new, converted] = [LOG, NEW_LOG, CONVERTED_LOG].map(|name| dir.store().join(name));
-    match (new.try_exists()?, log.try_exists()?) {
-        (false, _) => {}
-        (true, true) => fs::remove_dir_all(new)?,
-        (true, false) => fs::rename(new, log)?,
-    }
-    // The last process may have ended before it could do this.
-    sync_store(dir)?;
-    if converted.try_exists()? { fs::remove_dir_all(converted) } else { Ok(()) }
-}
-
-fn sync_store(dir: &DataDir) -> io::Result<()> {
-    File::open(dir.store())?.sync_all()
 }
 
 /// Opens a log, and reads the one entry that a node cannot start without.
@@ -89,6 +68,8 @@ fn io_error(error: io::Error) -> Error {
 
 #[cfg(test)]
 mod tests {
+    use std::{fs, os::unix::fs::symlink};
+
     use tally_storage::{Engine, Entry, HardState, LogWrite, PAGE, Write};
     use tally_storage_disk::{DiskEngine, EngineOptions};
     use tally_types::RangeId;
@@ -155,23 +136,69 @@ mod tests {
         assert_eq!(contents(&dir), (vec![(STORE_RECORD, 0), (VOTER, 3)], 1));
     }
 
+    /// A store whose log must be salvaged, and loses nothing by that.
+    fn unmarked(home: &Path) -> DataDir {
+        let dir = used(home);
+        for name in ["FORMAT", "FORMAT.copy"] {
+            fs::write(dir.store().join(LOG).join(name), "damaged").unwrap();
+        }
+        dir
+    }
+
     #[test]
     fn a_salvage_that_is_interrupted_costs_no_vote() {
-        for steps in 0..3 {
+        let renames = [
+            ("FORMAT", "salvaged.part/FORMAT"),
+            ("00000001.segment", "salvaged.part/00000001.segment"),
+        ];
+        for steps in 0..5 {
             let home = tempfile::tempdir().unwrap();
-            let (dir, store) = (used(home.path()), home.path().join("store"));
-            for name in ["FORMAT", "FORMAT.copy"] {
-                fs::write(store.join(LOG).join(name), "damaged").unwrap();
-            }
+            let dir = unmarked(home.path());
+            let (log, replacement) = (dir.store().join(LOG), Replacement::of(&dir));
             if steps > 0 {
-                DiskLog::copy(&store.join(LOG), &store.join(NEW_LOG), STORE_RECORD).unwrap();
+                let [new, mirror] = replacement.begin().unwrap();
+                DiskLog::copy(&log, [&new, &mirror], STORE_RECORD).unwrap();
             }
             if steps > 1 {
-                dir.set_part_aside(LOG, "salvaged").unwrap();
+                replacement.commit(Kind::Salvaged).unwrap();
+            }
+            for (from, to) in renames.iter().take(steps.max(2) - 2) {
+                fs::rename(log.join(from), log.join(to)).unwrap();
             }
             assert_eq!(contents(&dir), (vec![(STORE_RECORD, 0), (VOTER, 3)], 1));
-            assert!(home.path().join("salvaged-1/log").exists());
+            assert!(home.path().join("salvaged-1/log/00000001.segment").exists());
         }
+    }
+
+    #[test]
+    fn a_salvage_that_the_last_release_had_begun_costs_no_vote() {
+        for is_set_aside in [false, true] {
+            let home = tempfile::tempdir().unwrap();
+            let dir = unmarked(home.path());
+            let (log, new) = (dir.store().join(LOG), dir.store().join("log.new"));
+            DiskLog::copy(&log, [&new, &new.join("mirror")], STORE_RECORD).unwrap();
+            if is_set_aside {
+                fs::rename(&log, home.path().join("aside")).unwrap();
+            }
+            assert_eq!(contents(&dir), (vec![(STORE_RECORD, 0), (VOTER, 3)], 1));
+            assert!(!new.exists());
+        }
+    }
+
+    #[test]
+    fn a_log_and_a_mirror_that_lie_elsewhere_stay_there() {
+        let home = tempfile::tempdir().unwrap();
+        let dir = unmarked(home.path());
+        let (log, [own, mirror]) =
+            (dir.store().join(LOG), ["own", "mirror"].map(|it| home.path().join(it)));
+        fs::rename(&log, &own).unwrap();
+        fs::create_dir(&mirror).unwrap();
+        symlink(&own, &log).unwrap();
+        symlink(&mirror, own.join("mirror")).unwrap();
+        assert_eq!(contents(&dir), (vec![(STORE_RECORD, 0), (VOTER, 3)], 1));
+        assert!(log.is_symlink() && own.join("mirror").is_symlink());
+        assert!(own.join("00000001.segment").exists());
+        assert!(mirror.join("00000001.segment.copy").exists());
     }
 
     #[test]

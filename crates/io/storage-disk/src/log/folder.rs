@@ -31,7 +31,10 @@ const SEGMENT: &str = ".segment";
 const COPY: &str = ".copy";
 pub const MIRROR: &str = "mirror";
 
-pub struct DiskFolder(PathBuf);
+pub struct DiskFolder {
+    own: PathBuf,
+    mirror: PathBuf,
+}
 
 pub struct DiskFile {
     file: fs::File,
@@ -65,23 +68,29 @@ pub fn names_in(dir: &Path) -> Result<Vec<String>> {
 
 impl DiskFolder {
     pub fn new(dir: &Path) -> Self {
-        Self(dir.into())
+        Self::mirrored_in(dir, &dir.join(MIRROR))
+    }
+
+    pub fn mirrored_in(dir: &Path, mirror: &Path) -> Self {
+        Self { own: dir.into(), mirror: mirror.into() }
     }
 
     fn path(&self, name: FileName) -> PathBuf {
-        self.0.join(match (name.kind, name.is_mirror) {
-            (FileKind::Manifest, false) => MANIFEST.into(),
-            (FileKind::Manifest, true) => format!("{MANIFEST}{COPY}"),
-            (FileKind::Segment(number), false) => format!("{number:08}{SEGMENT}"),
-            (FileKind::Segment(number), true) => format!("{MIRROR}/{number:08}{SEGMENT}{COPY}"),
-        })
+        match (name.kind, name.is_mirror) {
+            (FileKind::Manifest, false) => self.own.join(MANIFEST),
+            (FileKind::Manifest, true) => self.own.join(format!("{MANIFEST}{COPY}")),
+            (FileKind::Segment(number), false) => self.own.join(format!("{number:08}{SEGMENT}")),
+            (FileKind::Segment(number), true) => {
+                self.mirror.join(format!("{number:08}{SEGMENT}{COPY}"))
+            }
+        }
     }
 
     fn make(&self, path: &Path, bytes: u64) -> io::Result<()> {
         let parent = path.parent().expect("it is in the log's folder");
         if !parent.try_exists()? {
             fs::DirBuilder::new().recursive(true).create(parent)?;
-            fs::File::open(&self.0)?.sync_all()?;
+            fs::File::open(&self.own)?.sync_all()?;
         }
         if_there(fs::remove_file(path))?;
         let file = fs::File::create_new(path)?;
@@ -103,8 +112,8 @@ impl Folder for DiskFolder {
             number => number.parse().ok().map(FileKind::Segment),
         };
         let mut found = Vec::new();
-        for dir in [self.0.clone(), self.0.join(MIRROR)] {
-            for name in names_in(&dir)? {
+        for dir in [&self.own, &self.mirror] {
+            for name in names_in(dir)? {
                 let copies = kind(&name).into_iter().flat_map(FileKind::copies);
                 found.extend(copies.filter(|copy| self.path(*copy) == dir.join(&name)));
             }
@@ -129,7 +138,7 @@ impl Folder for DiskFolder {
     fn create(&self, name: FileName, bytes: u64) -> Result<DiskFile> {
         let path = self.path(name);
         let make = || self.make(&path, bytes).map_err(failed(&path));
-        RESERVE.write((path.parent().unwrap_or(&self.0), bytes), Need::Vital, make)?;
+        RESERVE.write((path.parent().unwrap_or(&self.own), bytes), Need::Vital, make)?;
         self.open(name, FileAccess::Write)?.ok_or_else(|| failed(&path)(ErrorKind::NotFound.into()))
     }
 
