@@ -11,7 +11,9 @@ EVERYTHING := --locked --workspace --features tallydb/sql
 # The stages of `make lint` and `make test`, longest first. scripts/stages.sh runs them side by side.
 LINTS := lint-rust lint-scripts lint-dependencies
 OUTSIDE := test-clients test-openapi test-console test-s3 test-monitoring
-TESTS := test-processes test-conformance test-simulated test-faults $(OUTSIDE) test-docs test-go
+# Those after the first `+` wait on real clocks, so each group of them has the machine to itself.
+TEST_GROUPS := test-simulated test-docs test-go + test-processes + test-conformance test-faults + $(OUTSIDE)
+TESTS := $(filter-out +,$(TEST_GROUPS))
 
 .PHONY: build build-pgo demo test lint lint-text $(LINTS) $(TESTS) test-programs test-runner libraries test-tools lint-tools
 .PHONY: specimens advisories faults conformance scenarios upgrade runbook large-models compare-postgres compare-queries setup
@@ -38,7 +40,7 @@ demo: setup
 test: lint-text
 	@$(MAKE) --no-print-directory test-tools
 	@PREPARED=yes scripts/stages.sh $(LINTS) libraries test-programs test-runner
-	@PREPARED=yes scripts/stages.sh --keep-going $(TESTS)
+	@PREPARED=yes scripts/stages.sh --keep-going $(TEST_GROUPS)
 
 ## Checks the format, the documents, clippy's lints, rustdoc's links, the dependencies and the scripts.
 lint: lint-text
@@ -93,12 +95,12 @@ test-programs:
 
 $(TESTS): export TALLYDB := $(abspath $(TARGET)/debug/tallydb)
 
-# The crates whose tests wait for no real clock. They get only the CPU that the other tests leave.
+# The crates whose tests wait for no real clock.
 SIMULATED := $(foreach crate,$(notdir $(wildcard crates/core/*)) checker model-check sim workload,package(tally-$(crate)) |) none()
 
 ## Runs the Rust tests of the core and the simulator.
 test-simulated:
-	nice $(CARGO) nextest run $(EVERYTHING) --filterset '$(SIMULATED)'
+	$(CARGO) nextest run $(EVERYTHING) --filterset '$(SIMULATED)'
 
 ## Runs the other Rust tests. Most start a cluster, so each gets two cores.
 test-processes:
@@ -153,7 +155,7 @@ test-conformance:
 
 ## Stages every fault of tests/faults. Those that cut a disk's power need root.
 faults: build libraries $(if $(TALLYDB_OLD),,target/release/tallydb-0.1.0) $(if $(TALLYDB_PREVIOUS),,target/release/tallydb-05fafd51) \
-		$(if $(TALLYDB_FORMAT_11),,target/release/tallydb-2fc6029d)
+		$(if $(TALLYDB_FORMAT_11),,target/release/tallydb-2fc6029d) $(if $(TALLYDB_FORMAT_13),,target/release/tallydb-7d3d3572)
 	@scripts/setup.sh faults kafka
 	cd crates/io/server/console/test && npm ci --silent
 	bash -ec '. scripts/toolchain.sh && PATH=$$PATH:$$tools:/usr/sbin tests/faults/run'
@@ -185,12 +187,13 @@ scenarios: build
 	@scripts/setup.sh go faults
 	LABS=$$((($(CORES) + 5) / 6)) tests/conformance/parallel.sh target/release/tallydb $(SEED)
 
-## Upgrades clusters of earlier releases to this build, and one of this build, node by node, to a later format.
-upgrade: build target/release/tallydb-0.1.0 target/release/tallydb-2fc6029d target/release/tallydb-next
+## Upgrades clusters of earlier releases to this build, the last one node by node, and one of this build to a later format.
+upgrade: build $(addprefix target/release/tallydb-,0.1.0 2fc6029d 7d3d3572 next)
 	@scripts/setup.sh faults
+	tests/upgrade/test.sh target/release/tallydb-7d3d3572 target/release/tallydb rolling
 	tests/upgrade/test.sh target/release/tallydb-2fc6029d target/release/tallydb
 	tests/upgrade/test.sh target/release/tallydb-0.1.0 target/release/tallydb grown two_nodes unresumed
-	tests/upgrade/test.sh target/release/tallydb target/release/tallydb-next rolling
+	NEW_ROW='last ran release' tests/upgrade/test.sh target/release/tallydb target/release/tallydb-next rolling
 
 ## Follows the operators' runbook under load. It needs root.
 runbook: build

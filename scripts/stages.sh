@@ -4,7 +4,7 @@
 #   stages.sh TARGET...                 stops all of them at the first failure
 #   stages.sh --keep-going TARGET...    lets each one end
 #
-# They start in the order given, and at most one runs for every four cores.
+# They start in the order given, and at most one runs for every four cores. Those after a `+` wait until all before it have ended.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 keep_going=
@@ -45,13 +45,18 @@ await_one() {
     fi
 }
 
+await_all() {
+    while [ ${#running[@]} != 0 ]; do
+        await_one
+    done
+}
+
 for stage; do
+    [ "$stage" != + ] || { await_all && continue; }
     [ ${#running[@]} -lt $at_once ] || await_one
     # `timeout` gives the stage a process group, and passes a signal on to all of it.
     timeout --verbose --kill-after 60 ${minutes}m make --no-print-directory "$stage" </dev/null >"$logs/$stage" 2>&1 &
     running[$!]=$stage began[$stage]=$SECONDS
 done
-while [ ${#running[@]} != 0 ]; do
-    await_one
-done
+await_all
 [ ${#failed[@]} = 0 ]

@@ -3,8 +3,8 @@
 #
 #   tests/upgrade/test.sh OLD NEW [CASE...]       two tallydb binaries; the cases are the functions `case_*`
 #
-# With no CASE it runs all but four. The NEW of `rolling` is what `next.sh` makes of OLD. The OLD of `grown`, `two_nodes`
-# and `unresumed` is 0.1.0, since later releases refuse the steps that stage them.
+# With no CASE it runs all but four. The NEW of `rolling` has the format after OLD's, and NEW_ROW may give a text that
+# only that format stores. The OLD of `grown`, `two_nodes` and `unresumed` is 0.1.0, since later releases refuse the steps that stage them.
 # shellcheck disable=SC2317,SC2329 # The cases are called by name.
 set -euo pipefail
 
@@ -282,13 +282,13 @@ case_rolling() {
     "$old" range verify >/dev/null
     roll "$new" 1 2 3 4 5
     refuses_to_finalize "a command or a Rust client"
-    ! has_new_rows || fail "a value of the new format was stored too early"
+    [ -z "${NEW_ROW:-}" ] || ! has_new_rows || fail "a value of the new format was stored too early"
 
     kill "$follower"
     wait "$follower" || fail "the old release could not take backups meanwhile: $(cat "$work/follower.log")"
     "$new" upgrade finalize --json | jq --exit-status ".active_format == $format + 1 and .state == \"final\"" >/dev/null ||
         fail "the format was not raised"
-    eventually has_new_rows
+    [ -z "${NEW_ROW:-}" ] || eventually has_new_rows
     [[ $("$old" status 2>&1) == *"too old"* ]] || fail "an old client was let in"
     "$new" lab stop 1 >/dev/null
     [[ $("$old" start --config "$TALLYDB_DIR/config/node1.toml" 2>&1) == *"too new"* ]] || fail "the old release ran on a new disk"
@@ -320,7 +320,7 @@ refuses_to_finalize() {
     ! said=$("$new" upgrade finalize 2>&1) && [[ $said == *"$1"* ]] || fail "finalize said: $said"
 }
 
-has_new_rows() { grep --quiet --recursive --devices=skip 'last ran release' "$TALLYDB_DIR/data" 2>/dev/null; }
+has_new_rows() { grep --quiet --recursive --devices=skip "$NEW_ROW" "$TALLYDB_DIR/data" 2>/dev/null; }
 
 is_ready() { "$1" lab status --json | jq --exit-status 'all(.nodes[]; .ready)'; }
 
