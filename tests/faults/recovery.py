@@ -7,6 +7,9 @@ from typing import Any
 from lab import undecided, until
 from rig import Rig
 
+# How a plan begins that claims to lose nothing.
+ALL_COMMITS = "The disks have every commit"
+
 
 def step(rig: Rig, *args: object) -> str:
     """Runs a command that has to work."""

@@ -135,7 +135,7 @@ fn plan(args: PlanArgs) -> anyhow::Result<()> {
         "lost_after": plan.lost_after().map(|it| it.to_string()),
         "decommissioned": plan.decommissioned,
     });
-    args.output.print(describe(plan), json)
+    args.output.print(describe(plan, &inspected), json)
 }
 
 /// What a plan may lose.
@@ -143,7 +143,7 @@ pub fn losses(plan: &Plan) -> String {
     let (all, exposed) =
         (plan.ranges.len(), plan.ranges.iter().filter(|it| it.lost_after.is_some()));
     match plan.lost_after() {
-        None => "Every range has all its commits.".into(),
+        None => "The disks have every commit, unless they are older images of nodes that have since run elsewhere.".into(),
         Some(after) if plan.is_estimated() => format!(
             "{} of {all} ranges may lack commits from after about {}. That is an estimate, since some \
              logs do not say how complete they are. So `recover verify` will check all history, and \
@@ -159,10 +159,16 @@ pub fn losses(plan: &Plan) -> String {
     }
 }
 
-fn describe(plan: &Plan) -> String {
+fn describe(plan: &Plan, inspected: &[recover::Inspected]) -> String {
     let list =
         |nodes: BTreeSet<NodeId>| Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(",");
     let mut lines = vec![losses(plan)];
+    let replicas = inspected.iter().flat_map(|it| &it.inspection.replicas);
+    if let Some(newest) = replicas.map(|it| it.state.high).max()
+        && plan.lost_after().is_none()
+    {
+        lines[0] += &format!(" The newest write on them is of {} or earlier.", time(newest));
+    }
     if !plan.unproven.is_empty() {
         lines.push(format!(
             "No boot token shows that the disks of nodes {} are their latest. Expect that of a copy, \

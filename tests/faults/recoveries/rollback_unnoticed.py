@@ -12,6 +12,7 @@ import signal
 import subprocess
 import time
 
+import recovery
 from lab import BINARY, broken, holds, transfer, undecided, until
 from rig import Node, Rig, sh
 from steps import CONTROL, PART
@@ -102,7 +103,7 @@ def root() -> None:
     for node in rig.all:
         as_user("recover", "inspect", "--config", node.file, "--out", f"{node.file}.json")
     plan = as_user("recover", "plan", "--out", f"{rig.dir}/plan.json", *(f"{node.file}.json" for node in rig.all))
-    if "Every range has all its commits" not in plan:
+    if recovery.ALL_COMMITS not in plan:
         holds(plan.splitlines()[0])
     start(AS_USER)
     left = int(rig.ok("/v1/accounts/2")["balance"])

@@ -453,6 +453,21 @@ mod tests {
         );
     }
 
+    /// Bug 1020.
+    #[test]
+    fn a_token_of_format_11_is_earlier_than_a_disk_that_has_served_since() {
+        let (memory, home) = (in_memory(), tempfile::tempdir().unwrap());
+        let config = config(memory.path(), home.path());
+        let dir = DataDir::open(home.path(), &config.cluster, config.id).unwrap();
+        let of_format_11 = ((7_u64, 7_u64), 1_u32, 9_u64, true, None::<()>, None::<()>);
+        let old: BootToken = wire::decode(&wire::encode(&of_format_11)).unwrap();
+        let given =
+            |token| crate::driver::node_config(&config, &dir, Some(token)).unwrap().boot_token;
+        assert_eq!(given(old), Some(old));
+        dir.mark_books_open(&config.cluster).unwrap();
+        assert_eq!((given(old), given(token())), (Some(old.as_earliest()), Some(token())));
+    }
+
     #[test]
     fn each_node_on_a_machine_has_a_private_token_of_its_own() {
         let runtime = in_memory();

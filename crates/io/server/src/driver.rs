@@ -82,7 +82,12 @@ pub fn node_config(
     node.format = dir.format();
     node.known_zones = dir.zones().unwrap_or_default().into_iter().collect();
     // The token is not of such a copy. No other copy is saved by it.
-    node.boot_token = boot_token.filter(|_| is_guarded || node.is_copy);
+    node.boot_token = boot_token.filter(|_| is_guarded || node.is_copy).map(|token| {
+        // Only releases whose tokens have generations leave that note, and none goes back to an earlier one.
+        let is_before_disk = token.lacks_generation() && dir.were_books_open(&config.cluster);
+        // The copies of a cluster that never has a second node may take turns at one path.
+        if is_before_disk || config.is_alone { token.as_earliest() } else { token }
+    });
     Ok(node)
 }
 

@@ -230,6 +230,7 @@ fn an_inspection_finds_the_boot_token_in_any_environment_and_the_plan_names_stor
         assert_eq!(said.contains("No boot token"), node == 3, "{said}");
     }
     let plan = lab.by_hand(0, "recover plan --out plan.json 1.json 2.json 3.json");
-    assert!(plan.contains("Every range has all its commits"), "{plan}");
+    assert!(plan.contains("The disks have every commit, unless"), "{plan}");
+    assert!(plan.contains("The newest write on them is of 20"), "{plan}");
     assert!(plan.contains("the disks of nodes 3 are"), "{plan}");
 }

@@ -126,6 +126,49 @@ fn a_majority_that_is_rolled_back_to_before_its_disks_were_emptied_refuses() {
     }
 }
 
+/// Bug 1014. The tokens name later stores of the images' own lineages.
+#[test]
+fn a_majority_that_is_rolled_back_to_before_a_rolling_reboot_refuses() {
+    let mut scene = five_nodes();
+    Outage::Kill.strike(&mut scene, &ALL);
+    let images = [(); 2].map(|()| ALL.map(|node| scene.copy_disk(node)));
+    start(&mut scene, &ALL);
+    for node in ALL {
+        scene.cut_power(node);
+        scene.start(node);
+        scene.run_for(ms(10_000));
+    }
+    scene.pay(ALICE, BOB, 5).result.unwrap();
+    scene.ignore_invariants();
+    for disks in images {
+        Outage::Kill.strike(&mut scene, &ALL);
+        for (node, disk) in ALL.into_iter().zip(disks) {
+            scene.swap_disk_without_reboot(node, disk);
+        }
+        start(&mut scene, &ALL);
+        assert_nobody_serves(&mut scene);
+    }
+}
+
+/// Bug 801. The image is of a store that has never run.
+#[test]
+fn a_founders_first_image_founds_no_second_cluster_in_the_same_boot() {
+    let mut scene = five_nodes();
+    scene.pay(ALICE, BOB, 5).result.unwrap();
+    scene.ignore_invariants();
+    for _ in 0..2 {
+        Outage::Kill.strike(&mut scene, &ALL);
+        for node in ALL {
+            let disk =
+                if node == N1 { scene.founders_disk(Layout::CLUSTER) } else { Disk::default() };
+            scene.swap_disk_without_reboot(node, disk);
+        }
+        start(&mut scene, &ALL);
+        assert_eq!(disk_of(&scene, N1), Blank);
+        assert_nobody_serves(&mut scene);
+    }
+}
+
 /// Bug 443. Those machines have not rebooted, so their tokens name the disks' predecessors.
 #[test]
 fn current_disks_serve_on_the_machines_whose_stores_they_replaced() {

@@ -15,6 +15,8 @@
 //! Only a node that has started raises the count, and by then a store that its token did not prove
 //! has another id. So no number of failed starts lets an old log catch up with its token.
 
+use std::cmp::Ordering;
+
 use serde::{Deserialize, Serialize};
 use tally_range::StoreId;
 use tally_storage::{HardState, LogWrite, StoredLog};
@@ -78,13 +80,33 @@ impl BootToken {
         self.earlier.is_some_and(|(earlier, reached)| earlier == store && reached > syncs)
     }
 
+    /// The last store that a leader vouched for in this boot.
+    pub(super) fn last_vouched(self) -> Option<StoreId> {
+        if self.is_vouched { Some(self.store) } else { self.earlier.map(|it| it.0) }
+    }
+
     /// Whether the last store that a leader vouched for here has taken the place of `store`, however many came
-    /// between them, so that `store` lacks whatever it acknowledged. It has if it is of another lineage, unless a
-    /// leader vouched for the lineage of `store` in a later `generation`, as on another machine.
+    /// between them, so that `store` lacks whatever it acknowledged. `generation` is that of the last store of
+    /// its lineage that a leader had vouched for, as far as its log knows.
     pub(super) fn knows_successor_of(self, store: StoreId, generation: Option<u64>) -> bool {
-        let vouched = if self.is_vouched { Some(self.store) } else { self.earlier.map(|it| it.0) };
-        let is_predecessor = self.generation.zip(generation).is_some_and(|(own, its)| own < its);
-        self.store != store && !is_predecessor && vouched.is_some_and(|it| !it.is_of_lineage(store))
+        let Some(vouched) = self.last_vouched().filter(|_| self.store != store) else {
+            return false;
+        };
+        match self.generation.map(|own| own.cmp(&generation.unwrap_or(0))) {
+            Some(Ordering::Greater) => true,
+            Some(Ordering::Less) => false,
+            Some(Ordering::Equal) | None => !vouched.is_of_lineage(store),
+        }
+    }
+
+    /// Whether it names a store that a leader vouched for under stored format 11 or earlier, which kept no generation.
+    pub fn lacks_generation(self) -> bool {
+        self.last_vouched().is_some() && self.generation.is_none()
+    }
+
+    /// The same token, for a driver that knows its stores to be no later than the one on the disk.
+    pub fn as_earliest(self) -> Self {
+        Self { generation: Some(0), ..self }
     }
 
     /// The count that the log holds. The store's record is in no Raft group, so the count takes the

@@ -47,6 +47,7 @@ use crate::{Config, store_guard::lanes::TimestampRecord};
 pub const STORE_RECORD: RangeId = RangeId(0);
 /// A mark from before this many runs proves nothing. Runs that showed no mark do not count.
 const MAX_RUNS: usize = 32;
+const OLDER_THAN_TOKEN: &str = "the store is older than its boot token";
 
 /// Tells a cluster's stores and frames from any other's. It is a hash of the cluster's name. The names
 /// of format 9 need not be unique, so such a cluster's id is the time of its founding.
@@ -546,7 +547,10 @@ fn find_loss(
         if mark.count > 0 || config.sealed > 0 {
             return Some("the log is missing");
         }
-        // A founder that has never run has nothing to forget, but its copy must found no second cluster.
+        // A store that has never run must found no second cluster, so it must be the node's first.
+        if config.boot_token.and_then(BootToken::last_vouched).is_some() {
+            return Some(OLDER_THAN_TOKEN);
+        }
         return (config.is_copy || config.has_moved).then_some("the store is a copy");
     };
     if config.is_copy {
@@ -554,7 +558,7 @@ fn find_loss(
     } else if config.has_moved && proof != Proof::Current {
         Some("the store last ran at another address, and so may be a clone")
     } else if proof == Proof::Behind {
-        Some("the store is older than its boot token")
+        Some(OLDER_THAN_TOKEN)
     } else if log.has_made(mark) == Some(false) || log.mark.count < config.sealed {
         Some("the log is older than the rest of the store")
     } else if mark.count < log.flushed {

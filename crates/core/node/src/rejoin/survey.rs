@@ -37,6 +37,9 @@ impl Survey {
         if records.is_half_relabelled() {
             (records.in_log, records.stop_note, records.contents.logs) = Default::default();
         }
+        // A store that has only been given a plan may lie beside its parent's token.
+        let boot_token = config.boot_token.filter(|_| records.in_log.is_some());
+        let config = &Config { boot_token, ..config.clone() };
         let (cluster, loss) = (records.cluster()?, records.loss(config));
         let store = records.in_engine.filter(|_| loss.is_none()).map(|record| record.mark.store);
         let is_current = records.proof(config) == Proof::Current;
