@@ -148,6 +148,8 @@ class Books:
         for name in ("kept", "withdrawn"):
             self.tokens.append(self.lab.ask("POST", "/v1/admin/tokens", {"name": name, "role": "auditor"})[1]["token"])
         self.lab.ask("POST", "/v1/admin/tokens/revoke", {"name": "withdrawn"})
+        rotation = {"name": "kept", "id": "first", "overlap_ms": DAY_MS, "expires_in_ms": 30 * DAY_MS}
+        self.tokens.append(self.lab.ask("POST", "/v1/admin/tokens/rotate", rotation)[1]["token"])
         for tenant in features.TENANTS:
             order = {"name": f"tenant-{tenant}", "role": "app", "accounts": f"{tenant}-{tenant + 999}"}
             self.tenants[tenant] = self.lab.ask("POST", "/v1/admin/tokens", order)[1]["token"]
@@ -162,7 +164,7 @@ class Books:
         self.lab.ask("POST", "/v1/admin/checksums", {})
         return all(old < new for old, new in zip(before, self.lab.metric("tallydb_archive_reads_total"), strict=True))
 
-    def answers(self, stopped_at: int, is_backup: bool) -> list[Json]:
+    def answers(self, stopped_at: int, is_restored: bool) -> list[Json]:
         """Asks about the past, repeats every write, makes new ones, and asks about the present."""
         exchanges: list[Json] = []
 
@@ -187,7 +189,7 @@ class Books:
         for request in self.commits:
             call("Commit", request)
         call("Scan", KEYS.ScanKeysRequest())
-        if not is_backup:
+        if not is_restored:
             call("Scan", KEYS.ScanKeysRequest(at=self.moments[0]))
         for token in self.tokens:
             ask("/v1/accounts/1", token=token)
@@ -197,7 +199,7 @@ class Books:
             features.ask_as_tenant(ask, tenant, token)
         write_anew(ask)
         features.write_anew(ask)
-        for account in [*ACCOUNTS, *features.NAMES]:
+        for account in [*ACCOUNTS, *features.NAMES, features.CAPPED, features.BLOCKED]:
             ask(f"/v1/accounts/{account}", settled=0)
         ask("/v1/audits", {})
         return exchanges

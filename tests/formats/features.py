@@ -1,4 +1,5 @@
-"""What format 9 could not store: names, tags, business dates, closed periods, a card's life, sweeps and tenants."""
+"""What format 9 could not store: names, tags, business dates, closed periods, a card's life, sweeps, limits and
+tenants."""
 
 from collections.abc import Callable
 from typing import Any
@@ -12,6 +13,7 @@ Ask = Callable[..., Any]
 # In three ranges.
 CARD, SHOP, CLOSED = 12, 130, 230
 NAMES = {CARD: "customer/café", SHOP: "shop/one", CLOSED: "customer/gone"}
+CAPPED, BLOCKED = 140, 240
 TENANTS = [1000, 2000]
 DAYS = ["2069-11-30", "2069-12-15", "2069-12-31"]
 
@@ -23,6 +25,7 @@ def fill(write: Write) -> None:
     write("/v1/transfers", transfer("top-up", {1: -9_700, CARD: 9_000, CLOSED: 700}, tags=["top-ups", "2069"]))
     fill_dates(write)
     fill_cards(write)
+    fill_limits(write)
     write("/v1/transfers", transfer("payout", {SHOP: -(10**6), 300: 10**6}, up_to=True, tags=["2069"]))
     write("/v1/transfers", transfer("empty payout", {SHOP: -(10**6), 300: 10**6}, up_to=True))
     write(f"/v1/accounts/{CLOSED}/close", {"id": "leaving", "sweep_to": str(SHOP)})
@@ -55,6 +58,19 @@ def fill_cards(write: Write) -> None:
     original = {"payer": str(CARD), "id": "november"}
     write("/v1/holds", transfer("dispute", {SHOP: -8, CARD: 8}, expires_in_ms=DAY_MS, reverses=original))
     write("/v1/transfers", transfer("forced", {11: -2, SHOP: 2}, force=True))
+
+
+def fill_limits(write: Write) -> None:
+    limits: dict[int, Json] = {
+        CAPPED: {"min_balance": "100", "max_balance": "1000", "daily_debits": "300"},
+        BLOCKED: {"block_debits": True},
+    }
+    for account, its_limits in limits.items():
+        write("/v1/accounts", {"id": str(account)})
+        write(f"/v1/accounts/{account}/limits", {"id": "limits", **its_limits})
+        write("/v1/transfers", transfer(f"funds of {account}", {1: -900, account: 900}))
+    write("/v1/transfers", transfer("within the day", {CAPPED: -200, 300: 200}))
+    write("/v1/transfers", transfer("blocked", {BLOCKED: -1, 300: 1}), 422)
 
 
 def order_of(tenant: int, transfer_id: str) -> Json:
@@ -111,3 +127,7 @@ def write_anew(ask: Ask) -> None:
     ask(f"/v1/accounts/{CARD}/holds/small%203/capture", {})
     ask(f"/v1/accounts/{SHOP}/holds/dispute/capture", {})
     ask("/v1/holds?tag=stays")
+    ask("/v1/transfers", transfer("new: beyond the day", {CAPPED: -101, 300: 101}))
+    ask("/v1/transfers", transfer("new: the rest of the day", {CAPPED: -100, 300: 100}))
+    ask("/v1/transfers", transfer("new: over the cap", {1: -401, CAPPED: 401}))
+    ask("/v1/transfers", transfer("new: blocked", {BLOCKED: -1, 300: 1}))

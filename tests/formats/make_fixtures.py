@@ -168,7 +168,48 @@ def archived_backup(lab: Lab) -> Books:
     return books
 
 
-STAGES: list[Stage] = [alone, secure, killed, merging, recovered, revived, archived, backups, archived_backup]
+def standby(lab: Lab) -> Books:
+    """Three nodes that have followed a source's first backup and are killed, beside that source's final backup."""
+    lab.found("--nodes", "3")
+    source, place = Lab(lab.tallydb, lab.dir.with_name("source")), str(lab.dir / "backups")
+
+    def follow() -> None:
+        source.run("backup", "--to", place)
+        follower = lab.spawn("restore", "--from", place, "--follow", "--json")
+        assert follower.stdout and "lag_seconds" in follower.stdout.readline()
+        follower.terminate()
+        follower.wait()
+
+    try:
+        source.found("--nodes", "1")
+        books = Books(source)
+        books.fill(midway=follow)
+        source.run("backup", "--to", place, "--final")
+    finally:
+        source.run("lab", "down")
+    books.lab = lab
+    lab.kill()
+    return books
+
+
+def promoted(lab: Lab) -> Books:
+    """That standby once it has been promoted, and has paid."""
+    books = standby(lab)
+    lab.run("lab", "up")
+    promote(lab)
+    shutil.rmtree(lab.dir / "backups")
+    books.write("/v1/transfers", transfer("after the switch", {1: -3, 300: 3}))
+    lab.kill()
+    return books
+
+
+def promote(lab: Lab) -> None:
+    lab.run("restore", "--from", str(lab.dir / "backups"), "--promote")
+
+
+BACKUPS: list[Stage] = [backups, archived_backup]
+STANDBYS: list[Stage] = [standby, promoted]
+STAGES: list[Stage] = [alone, secure, killed, merging, recovered, revived, archived, *BACKUPS, *STANDBYS]
 
 
 def make(stage: Stage, tallydb: Path, out: Path) -> None:
@@ -179,14 +220,15 @@ def make(stage: Stage, tallydb: Path, out: Path) -> None:
             books = stage(lab)
             stopped_at = lab.now()
             lab.run("lab", "down")
-            is_backup = (lab.dir / "backups").exists()
-            parts = ["backups", "archive"] if is_backup else ["lab.json", "data", "archive"]
+            parts = ["backups", "archive"] + ([] if stage in BACKUPS else ["lab.json", "data"])
             fixture.mkdir()
             subprocess.run(
                 ["cp", "-a", *(it for it in parts if (lab.dir / it).exists()), fixture], cwd=lab.dir, check=True
             )
             lab.run("lab", "up")
-            answers = {"stopped_at": stopped_at, "exchanges": books.answers(stopped_at, is_backup)}
+            if stage is standby:
+                promote(lab)
+            answers = {"stopped_at": stopped_at, "exchanges": books.answers(stopped_at, stage in BACKUPS + STANDBYS)}
         finally:
             lab.run("lab", "down")
         (fixture / "answers.json").write_text(json.dumps(answers, indent=1))
