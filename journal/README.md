@@ -50,6 +50,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [leases.md](leases.md): promises that are never written down
 - [failover.md](failover.md): short leases that a stall does not cost
 - [slow-nodes.md](slow-nodes.md): judging a node by what its peers see of it
+- [storms.md](storms.md): no timer adds traffic because everything is late
 - [regions.md](regions.md): keeping all leases in one region, chosen by measurement
 - [broken-links.md](broken-links.md): going round a partial partition, and sharing a slow link
 - [full-disks.md](full-disks.md): a reserve that is spent write by write, and ranges that refuse only new writes

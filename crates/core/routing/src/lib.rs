@@ -13,6 +13,7 @@
 //!   leader wait behind one probe.
 //! - **Exponential back-off with jitter** (`backoff.rs`), and a **failure detector** by pings
 //!   (`peers.rs`).
+//! - **A retry budget** (`budget.rs`), which the routers of a [`RouterPool`] share.
 //! - **At-least-once delivery.** The router may send a write twice, which is safe because
 //!   transactions are idempotent (`tally_txn`).
 //!
@@ -45,17 +46,17 @@
 //! If every caller sent to every leaseholder, packets would carry less and less as nodes were
 //! added. Given [`Relays`], a request's first copy goes to the range's replica in the caller's own
 //! zone. That *relay* passes the call on in a frame that it was sending anyway, so a caller talks to
-//! one zone only. If anything goes wrong, the next copy goes directly, and the router avoids that
-//! relay for a while. A refusal that can only be the leaseholder's is final, as if it had come directly.
+//! one zone only. If anything goes wrong, the next copy goes directly. If that shows the relay
+//! to have been at fault, the router avoids it for a while. A refusal that can only be the leaseholder's is final, as if it had come directly.
 //!
 //! Among thousands of clients and ranges, a client seldom uses a route twice. So a client need not
 //! learn a route before it calls: a request with no route goes through any node nearby. The cache
-//! is refreshed on the side, at a fixed pace.
+//! is refreshed on the side, with one page for a hundred requests at most.
 //!
 //! # Detecting failures
 //!
 //! A reply can rightly spend over a second in commit wait, so a call's age says little. Instead, a
-//! node that owes replies and has gone quiet is pinged, and is suspected if it stays quiet. That
+//! node that owes replies and has gone quiet is pinged, and is suspected if it stays quiet while others answer. That
 //! node's calls then go elsewhere, and it gets nothing but pings until it is heard again.
 //!
 //! A failover is quicker than that, so after one unanswered ping the router also asks other replicas
@@ -65,6 +66,14 @@
 //! too, as in Das, Gupta and Motivala, "SWIM: Scalable Weakly-consistent Infection-style Process
 //! Group Membership Protocol", 2002. If such a ping is answered, calls take the same *detour*, until
 //! a direct ping is answered again.
+//!
+//! # When everything is late
+//!
+//! No timer adds traffic merely because all answers are late, or the lateness would feed itself. Silence is
+//! judged against other nodes' answers (`lag.rs`), and a call is sent again only once its node has answered later
+//! ones. If no node answers, calls stay where they are, and new requests wait until their node is heard.
+//! What timers do send is paid from the budget, except for decisions and their recovery. A request's move
+//! away from a node that has been given up is free too.
 //!
 //! # Errors are exact
 //!
@@ -81,8 +90,11 @@
 //! [bigtable]: https://research.google.com/archive/bigtable-osdi06.pdf
 
 mod backoff;
+mod budget;
+mod lag;
 mod peers;
 mod pending;
+mod pool;
 mod relays;
 mod router;
 mod routes;
@@ -90,6 +102,7 @@ mod search;
 mod table;
 
 pub use pending::RESEND_AFTER;
+pub use pool::{PooledRouter, RouterPool};
 pub use relays::{RELAY_ABOVE, Relays};
 pub use router::{Counters, Router};
 pub use routes::Routes;

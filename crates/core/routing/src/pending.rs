@@ -12,7 +12,7 @@ use crate::{
     search::{RouteVersion, SearchTarget},
 };
 
-/// A call is sent again after this long, in case it or its reply was lost on a link that works.
+/// A call that later ones have overtaken is sent again after this long, in case it or its reply was lost.
 pub const RESEND_AFTER: Duration = Duration::from_secs(2);
 
 /// A request with no leader to go to tries relays until it has had this many copies. That is one
@@ -38,6 +38,13 @@ pub(crate) enum RequestState {
     Waiting(SearchTarget),
     /// In a back-off of its own.
     Sleeping,
+}
+
+/// What a relay made of a request. That is the relay's own fault only if the next copy shows it to be.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum RelayFailure {
+    Refused(NodeId),
+    Unanswered(NodeId),
 }
 
 /// The copies of a request whose fate is unknown.
@@ -97,6 +104,8 @@ pub(crate) struct Pending<T> {
     pub held_since: Uptime,
     /// The newest went through a relay.
     pub relayed: bool,
+    /// What became of the one before, if that went through a relay.
+    pub relay_failure: Option<RelayFailure>,
     /// The newest took a detour through this node.
     pub via: Option<NodeId>,
     pub doubts: Doubts,
@@ -122,6 +131,7 @@ impl<T> Pending<T> {
             first_sent: Uptime::ZERO,
             held_since: Uptime::ZERO,
             relayed: false,
+            relay_failure: None,
             via: None,
             doubts: Doubts::default(),
             follows_doubt: false,
@@ -164,6 +174,17 @@ impl<T> Pending<T> {
         self.follows_doubt || self.may_have_written()
     }
 
+    /// Whether it makes or recovers a decision. Rows stay locked until it is through, so no budget holds it back.
+    pub fn frees_rows(&self) -> bool {
+        use ProtocolRequest::{QueryDecision, QueryIntent, QueryRefusal, Resolve};
+        matches!(
+            self.request,
+            Request::Protocol(
+                Resolve { .. } | QueryIntent { .. } | QueryDecision { .. } | QueryRefusal { .. }
+            )
+        )
+    }
+
     pub fn is_clients_write(&self) -> bool {
         matches!(self.request, Request::Data(_)) && self.request.may_write()
     }
@@ -203,6 +224,23 @@ impl<T> Pending<T> {
         is_frequent && (self.copies == 0 || lacks_leader && self.copies < RELAYED_COPIES)
     }
 
+    /// Whether any replica may be able to answer it.
+    pub fn suits_followers(&self) -> bool {
+        self.past().is_some()
+    }
+
+    /// If it is about the past: which moment, and whether it had better go to a follower.
+    fn past(&self) -> Option<(When, bool)> {
+        let (when, prefers_follower) = match &self.request {
+            Request::Data(it) => (it.when(), it.awaits_safe_time() && !it.prefers_leader()),
+            Request::Follow(it) => (When::At(it.after), false),
+            // Any replica is likely to know.
+            Request::Range(RangeRequest::Beginning(_)) => (When::At(Timestamp::ZERO), false),
+            _ => return None,
+        };
+        (when != When::Now).then_some((when, prefers_follower))
+    }
+
     /// A replica to try before the leader, or for want of one. Once each has had its turn the
     /// request goes the leader's way, where a route that has gone stale gets refreshed.
     pub fn next_follower(
@@ -213,17 +251,8 @@ impl<T> Pending<T> {
         home: Option<NodeId>,
         peers: &mut Peers,
     ) -> Option<NodeId> {
-        let (when, prefers_follower) = match &self.request {
-            Request::Data(it) => (it.when(), it.awaits_safe_time() && !it.prefers_leader()),
-            Request::Follow(it) => (When::At(it.after), false),
-            // It is about the past, so that any replica is likely to know.
-            Request::Range(RangeRequest::Beginning(_)) => (When::At(Timestamp::ZERO), false),
-            _ => return None,
-        };
+        let (when, prefers_follower) = self.past()?;
         let voters = &route.descriptor.voters;
-        if when == When::Now {
-            return None;
-        }
         let stale = matches!(when, When::Within(_));
         let home = home.filter(|home| stale && self.copies == 0 && voters.contains(home));
         // A read at a timestamp is mostly of one so recent that only the leaseholder can serve it.

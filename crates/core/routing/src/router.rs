@@ -3,6 +3,7 @@
 mod first_copies;
 mod next_hop;
 mod probing;
+mod resends;
 mod silence;
 
 use std::{
@@ -23,8 +24,8 @@ use self::{first_copies::FirstCopies, next_hop::NextHop};
 use crate::{
     Relays, Routes,
     backoff::backoff,
-    peers::Peers,
-    pending::{Owner, Pending, RESEND_AFTER, RequestState},
+    peers::{Findings, Peers},
+    pending::{Owner, Pending, RESEND_AFTER, RelayFailure, RequestState},
     relays::is_leaseholders_refusal,
     search::{RouteVersion, Search, SearchTarget},
     table::Table,
@@ -37,6 +38,8 @@ const FEW_SEARCHES: usize = 8;
 /// Redirects are counted for this many stale routes at a time.
 const MAX_STALE_ROUTES: usize = 32;
 const RANKS: usize = 8;
+/// A relay that cannot pass a call on says so at once. A later `Unavailable` is the leaseholder's.
+const DECLINE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Running totals.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +55,15 @@ pub struct Counters {
     pub lookups: u64,
     /// Calls that went unanswered, and were moved or sent again.
     pub resends: u64,
+    /// Pings. In a pool, one router sends each for all.
+    pub pings: u64,
+}
+
+impl Counters {
+    /// The calls that no caller asked for, and no redirect.
+    pub fn extra_calls(&self) -> u64 {
+        self.probes + self.lookups + self.resends + self.pings
+    }
 }
 
 impl std::ops::AddAssign for Counters {
@@ -61,6 +73,7 @@ impl std::ops::AddAssign for Counters {
         self.probes += other.probes;
         self.lookups += other.lookups;
         self.resends += other.resends;
+        self.pings += other.pings;
     }
 }
 
@@ -77,7 +90,8 @@ pub struct Router<T> {
     rng: Xoshiro256PlusPlus,
     serial: Serial,
     routes: Routes,
-    peers: Peers,
+    /// A [pool](crate::RouterPool) swaps its own in, for as long as the router is in use.
+    pub(crate) peers: Box<Peers>,
     pending: Table<Serial, Pending<T>>,
     first_copies: FirstCopies<T>,
     /// How many of all those requests are callers'.
@@ -117,7 +131,7 @@ impl<T> Router<T> {
             serial: Serial::from_random(rng.random()),
             rng,
             routes: Routes::new(),
-            peers: Peers::default(),
+            peers: Box::new(Peers::new(home)),
             pending: Table::new(),
             first_copies: FirstCopies::new(),
             submitted: 0,
@@ -147,7 +161,6 @@ impl<T> Router<T> {
     /// Sends a request to whichever node can answer it. A `Resolve`, which has no answer, finishes
     /// with `Done` as soon as it has been sent.
     pub fn submit(&mut self, now: Uptime, request: Request, deadline: Uptime, token: T) {
-        self.submitted += 1;
         let serial = self.enter(request, Owner::Caller(Some(token)), deadline, None);
         self.dispatch(now, serial);
     }
@@ -155,7 +168,6 @@ impl<T> Router<T> {
     /// As [`Self::submit`], for a request of a call that an earlier request has left in doubt. To give up
     /// would end that call with an unknown outcome, so this one outlasts overloads until its deadline.
     pub fn submit_in_doubt(&mut self, now: Uptime, request: Request, deadline: Uptime, token: T) {
-        self.submitted += 1;
         let serial = self.enter(request, Owner::Caller(Some(token)), deadline, None);
         self.pending.get_mut(&serial).expect("it was just entered").follows_doubt = true;
         self.dispatch(now, serial);
@@ -171,7 +183,6 @@ impl<T> Router<T> {
             let id = CallId::new(self.next_serial(), 1);
             return self.calls.push((node, Call { forward, ..Call::new(id, request) }));
         }
-        self.submitted += 1;
         let serial = self.enter(request, Owner::Caller(None), deadline, None);
         self.dispatch(now, serial);
     }
@@ -185,7 +196,6 @@ impl<T> Router<T> {
         deadline: Uptime,
         token: T,
     ) {
-        self.submitted += 1;
         let serial = self.enter(request, Owner::Caller(Some(token)), deadline, Some(node));
         self.dispatch(now, serial);
     }
@@ -216,6 +226,7 @@ impl<T> Router<T> {
         }
         let serial = reply.id.serial();
         self.decode_first_copy(serial);
+        self.time_reply(now, from, &reply);
         match reply.result {
             // An answer is good whichever copy earned it, and however late.
             Ok(mut response) => {
@@ -237,10 +248,21 @@ impl<T> Router<T> {
                         if pending.via == Some(from) {
                             self.peers.heard_by_detour(now, to);
                         }
+                        match pending.relay_failure.filter(|_| to == from && !pending.relayed) {
+                            Some(RelayFailure::Refused(relay)) => {
+                                self.peers.avoid_relay(now, relay)
+                            }
+                            Some(RelayFailure::Unanswered(relay)) if relay != from => {
+                                self.peers.await_relay(now, relay, serial);
+                            }
+                            _ => {}
+                        }
                     }
                     self.deliver(now, serial, Ok(response));
-                } else {
-                    self.ping_answered(now, from, serial);
+                } else if let Response::Ranges(ranges) = response {
+                    self.probe_answered_late(now, from, &ranges);
+                } else if let Some(node) = self.peers.ping_answered(now, from, serial) {
+                    self.resume_searches(now, node);
                 }
             }
             Err(rejection) => {
@@ -256,21 +278,25 @@ impl<T> Router<T> {
         }
     }
 
-    /// [`Self::heard`] for each node that passes `was_heard`, at a cost that does not grow with them.
-    pub fn heard_any(&mut self, now: Uptime, was_heard: impl Fn(NodeId) -> bool) {
-        for index in 0..self.peers.watched().len() {
-            let node = self.peers.watched()[index];
-            if was_heard(node) {
-                self.heard(now, node);
-            }
+    /// Notes how long a reply took, if it is known which call earned it.
+    fn time_reply(&mut self, now: Uptime, from: NodeId, reply: &Reply) {
+        let serial = reply.id.serial();
+        let Some(pending) = self.pending.get(&serial) else {
+            return self.peers.replied_late(from, serial);
+        };
+        // A detour's rejection may not have come from its end.
+        if let RequestState::Sent { to, at, .. } = pending.state
+            && reply.is_sign_of_life()
+            && reply.id.copy() == CallId::new(serial, pending.copies).copy()
+            && (to == from || reply.result.is_ok())
+        {
+            self.peers.timed(now, to, at);
         }
     }
 
     /// Notes that the connection to a node broke or was refused, and moves its calls elsewhere.
     pub fn disconnected(&mut self, now: Uptime, node: NodeId) {
-        if self.peers.detour(node).is_none() {
-            self.suspect(now, node);
-        }
+        self.peers.disconnected(node).into_iter().for_each(|node| self.resend(now, node));
     }
 
     /// Sends the calls that are with a node again, because they or their replies were probably lost.
@@ -317,16 +343,16 @@ impl<T> Router<T> {
 
     /// Runs the timers. Call it every 10 ms or so.
     pub fn tick(&mut self, now: Uptime) {
+        let mut findings = self.peers.tick(now);
+        self.act_on(now, &mut findings);
+        findings.pings.into_iter().for_each(|(node, ping)| self.ping(now, node, ping));
+    }
+
+    /// The part of a tick that concerns its own requests.
+    pub(crate) fn act_on(&mut self, now: Uptime, findings: &mut Findings) {
         self.spread_news(now);
         self.decode_old_first_copies(now);
-        let findings = self.peers.tick(now);
-        findings.newly_suspected.into_iter().for_each(|node| self.suspect(now, node));
-        findings.to_ping.into_iter().for_each(|node| self.ping(node));
-        findings.to_ping_directly.into_iter().for_each(|node| self.ping_directly(node));
-        for node in findings.overdue {
-            self.recall(now, node, |pending| pending.relayed);
-            self.look_for_successor(now, node);
-        }
+        self.leave_silent_nodes(now, findings);
         if now >= self.sweep_at {
             self.sweep(now);
         }
@@ -352,6 +378,18 @@ impl<T> Router<T> {
         self.submitted
     }
 
+    /// Whether not even a probe is pending.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.submitted == 0 && self.pending.iter().next().is_none()
+    }
+
+    /// Leaves no node owing it anything. Its callers' requests must have finished.
+    pub(crate) fn withdraw_probes(&mut self) {
+        for serial in self.select(|_| true) {
+            self.pending.get_mut(&serial).expect("it is pending").withdraw(&mut self.peers);
+        }
+    }
+
     /// How many requests are queued at other nodes. It grows when those are slow, and not when they
     /// are dead or cut off, or when one of their rows or ranges is stuck.
     pub fn under_way(&self, now: Uptime) -> usize {
@@ -375,6 +413,10 @@ impl<T> Router<T> {
         deadline: Uptime,
         only: Option<NodeId>,
     ) -> Serial {
+        if matches!(owner, Owner::Caller(_)) {
+            self.submitted += 1;
+            self.peers.budget.earn();
+        }
         let serial = self.next_serial();
         self.sweep_at = self.sweep_at.min(deadline);
         self.pending.insert(serial, Pending::new(request, owner, deadline, only));
@@ -396,7 +438,7 @@ impl<T> Router<T> {
             NextHop::Direct(node, version) => self.send(now, serial, node, Forward::No, version),
             NextHop::Relayed { relay, guess, version } => {
                 if guess.is_none() {
-                    self.refresh_routes(now, relay, serial);
+                    self.refresh_routes(now, relay, serial, |peers| peers.budget.try_page());
                 }
                 self.send(
                     now,
@@ -471,6 +513,7 @@ impl<T> Router<T> {
         let from = to;
         self.peers.settled(from, pending.is_probe());
         pending.state = RequestState::Sleeping;
+        pending.relay_failure = None;
         pending.clock_uncertain |= rejection == Rejection::ClockUncertain;
         if let Owner::Probe(target) = pending.owner {
             self.pending.remove(&serial);
@@ -513,7 +556,9 @@ impl<T> Router<T> {
             Rejection::Overloaded(_) | Rejection::Unavailable | Rejection::ClockUncertain
                 if pending.relayed && !is_leaseholders_refusal(&rejection) =>
             {
-                self.peers.avoid_relay(now, from);
+                let is_passed_on = rejection == Rejection::Unavailable
+                    && now - at >= self.peers.stretch(DECLINE_TIMEOUT);
+                pending.relay_failure = (!is_passed_on).then_some(RelayFailure::Refused(from));
                 self.dispatch(now, serial);
             }
             Rejection::Overloaded(Overload::RelayedReads) if pending.via.is_some() => {
@@ -527,7 +572,7 @@ impl<T> Router<T> {
             Rejection::Redirect(_) | Rejection::Interrupted(_) => {
                 // A relay that has lost its replica may not know where the range went, until asked.
                 if pending.relayed && matches!(rejection, Rejection::Redirect(_)) {
-                    self.refresh_routes(now, from, serial);
+                    self.refresh_routes(now, from, serial, |peers| peers.try_probe(now));
                 }
                 self.count_redirect(version);
                 if let Some(version) = suspect_route {
@@ -564,60 +609,12 @@ impl<T> Router<T> {
         self.counters.redirects_by_rank[count.min(RANKS) - 1] += 1;
     }
 
-    /// Takes back the requests with `node` that pass `test`, and tries them again.
-    fn recall(&mut self, now: Uptime, node: NodeId, test: impl Fn(&Pending<T>) -> bool) {
-        self.decode_first_copies_with(node);
-        let owed = self
-            .select(|p| matches!(p.state, RequestState::Sent { to, .. } if to == node) && test(p));
-        owed.into_iter().for_each(|serial| self.unanswered(now, serial));
-    }
-
-    /// Gives up on the copy that is with a node, and tries again.
-    fn unanswered(&mut self, now: Uptime, serial: Serial) {
-        let Some(pending) = self.pending.get_mut(&serial) else { return };
-        let RequestState::Sent { to, .. } = pending.state else { return };
-        if pending.is_probe() {
-            return self.expire(now, serial);
-        }
-        self.peers.settled(to, pending.is_probe());
-        self.counters.resends += 1;
-        if pending.relayed {
-            self.peers.avoid_relay(now, to);
-        }
-        pending.state = RequestState::Sleeping;
-        pending.doubts.note_unanswered(pending.copies);
-        self.dispatch(now, serial);
-    }
-
     /// The pending requests that pass `test`, oldest first.
     fn select(&self, mut test: impl FnMut(&Pending<T>) -> bool) -> Vec<Serial> {
         let mut serials: Vec<_> =
             self.pending.iter().filter(|(_, pending)| test(pending)).map(|(s, _)| *s).collect();
         serials.sort_unstable();
         serials
-    }
-
-    /// Goes over everything pending. While replies come in good time that is once in two seconds,
-    /// which is cheaper than a timer for each request.
-    fn sweep(&mut self, now: Uptime) {
-        let mut next = Uptime::MAX;
-        let due = self.select(|pending| {
-            let due = match pending.state {
-                RequestState::Sent { at, .. } => pending.deadline.min(at + pending.timeout()),
-                _ => pending.deadline,
-            };
-            next = next.min(if due > now { due } else { pending.deadline });
-            due <= now
-        });
-        self.sweep_at = next;
-        for serial in due {
-            if self.pending.get(&serial).is_some_and(|pending| now >= pending.deadline) {
-                self.expire(now, serial);
-            } else {
-                self.unanswered(now, serial);
-            }
-        }
-        self.pending.shrink();
     }
 
     fn expire(&mut self, now: Uptime, serial: Serial) {

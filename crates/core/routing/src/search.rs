@@ -59,6 +59,8 @@ pub(crate) struct Search {
     pub waiting: Vec<Serial>,
     /// Whether the range's requests wait. They go on while only one key may be the trouble.
     pub blocks_requests: bool,
+    /// It began because the leader was suspected, and the leader has turned no call away since.
+    pub awaits_suspect: bool,
     /// The newest probe, until it is answered.
     pub probe: Option<Serial>,
     /// When to send the next one.
@@ -91,6 +93,7 @@ impl Search {
             version,
             waiting: Vec::new(),
             blocks_requests: false,
+            awaits_suspect: false,
             probe: None,
             probe_at: now,
             probes: 0,
@@ -149,6 +152,12 @@ impl Search {
         choice
     }
 
+    /// Whether the suspect has been heard after all, so that there is nothing left to find out.
+    pub fn is_moot(&self, peers: &Peers) -> bool {
+        let leader = self.version.and_then(|version| version.leader);
+        self.awaits_suspect && leader.is_some_and(|leader| !peers.is_suspected(leader))
+    }
+
     /// Whether the search has outlasted an election.
     pub fn is_overdue(&self, now: Uptime) -> bool {
         self.looked_up || now >= self.lookup_at
@@ -156,6 +165,7 @@ impl Search {
 
     /// Takes note of an answer to a probe that did not end the search.
     pub fn rejected(&mut self, now: Uptime, from: NodeId, rejection: &Rejection) {
+        self.awaits_suspect &= self.version.is_some_and(|version| version.leader != Some(from));
         self.promising = *rejection == Rejection::Unavailable;
         if self.promising && self.version.is_none() {
             // That node is asking the directory already, or has the range.

@@ -240,6 +240,7 @@ impl<T> Router<T> {
     #[inline(always)]
     fn note_sent(&mut self, at: Uptime, to: NodeId, kind: Kind, token: T) -> Note<T> {
         self.submitted += 1;
+        self.peers.budget.earn();
         let number = self.peers.sent(at, to, false);
         Note { token: Some(token), kind, to, relayed: false, at, number }
     }
@@ -274,6 +275,7 @@ impl<T> Router<T> {
             let Note { kind, to, at, number, .. } = page.notes[place];
             self.peers.settled(to, false);
             self.peers.answered(now, to, number);
+            self.peers.timed(now, to, at);
             if kind == Kind::Commit {
                 self.write_time = now - at;
             }

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use tally_types::{Forward, Key, NodeId, Position, RangeRequest, Serial, Timestamp, Uptime};
+use tally_types::{Forward, Key, NodeId, Position, Serial, Timestamp, Uptime};
 
-use super::{Router, probing::PROBE_DEADLINE};
+use super::Router;
 use crate::{
-    pending::Owner,
+    peers::Peers,
     search::{RouteVersion, SearchTarget},
 };
 
@@ -49,7 +49,7 @@ impl<T> Router<T> {
         let is_blocked = self
             .searches
             .get(&SearchTarget::Leader(version.range))
-            .is_some_and(|it| it.blocks_requests);
+            .is_some_and(|it| it.blocks_requests && !it.is_moot(peers));
         let leader = route.leader.filter(|leader| !is_blocked && peers.usable(*leader));
         let relay = (!is_blocked && pending.suits_relay(leader.is_none()))
             .then(|| self.relays.choose(now, route, leader, self.home, peers));
@@ -85,18 +85,21 @@ impl<T> Router<T> {
         })
     }
 
-    /// Asks `node` for the routes around the request `serial`, unless it is too soon to ask again.
-    /// Nothing waits for the answer.
-    pub(super) fn refresh_routes(&mut self, now: Uptime, node: NodeId, serial: Serial) {
-        if now < self.refresh_at {
+    /// Asks `node` for the routes around the request `serial`, unless it is too soon to ask again, or `try_pay`
+    /// refuses. Nothing waits for the answer.
+    pub(super) fn refresh_routes(
+        &mut self,
+        now: Uptime,
+        node: NodeId,
+        serial: Serial,
+        try_pay: impl FnOnce(&mut Peers) -> bool,
+    ) {
+        if now < self.refresh_at || !try_pay(&mut self.peers) {
             return;
         }
         let Some(pending) = self.pending.get(&serial) else { return };
         let (key, at) = pending.request.target();
-        let request = RangeRequest::Describe(Position { key: Key::new(key), at }).into();
         self.refresh_at = now + REFRESH_INTERVAL;
-        self.counters.probes += 1;
-        let probe = self.enter(request, Owner::Probe(None), now + PROBE_DEADLINE, Some(node));
-        self.dispatch(now, probe);
+        self.probe(now, None, node, Position { key: Key::new(key), at });
     }
 }

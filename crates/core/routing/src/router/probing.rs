@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tally_types::{
-    DirectoryRequest, Failure, Key, NodeId, Position, RangeId, RangeRequest, Rejection, Request,
-    Route, Serial, Uptime,
+    DirectoryRequest, Failure, Key, NodeId, Position, RangeId, RangeRequest, RangeStatus,
+    Rejection, Request, Route, Serial, Uptime,
 };
 
 use super::Router;
 use crate::{
     LOOKUP_LIMIT,
     backoff::backoff,
-    pending::{Owner, RequestState},
+    pending::{Owner, Pending, RequestState},
     search::{RouteVersion, Search, SearchTarget},
 };
 
@@ -22,15 +22,21 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// wait: this long for each search, up to the second. That bounds the probes of one router.
 const PROBE_TIMEOUT_PER_SEARCH: (Duration, Duration) =
     (Duration::from_millis(20), Duration::from_millis(1300));
+/// A write that has outlasted a silence says little of the next, which is taken to need no more than this.
+const MAX_WRITE_TIME_AFTER_SILENCE: Duration = Duration::from_millis(250);
 const HOME_LOOKUP_LIMIT: u32 = 32;
 /// The deadline of a probe or a look-up.
-pub(super) const PROBE_DEADLINE: Duration = Duration::from_secs(2);
+const PROBE_DEADLINE: Duration = Duration::from_secs(2);
+/// A search's first probe is its requests' own way to their leader. It costs nothing, unless the lag is more than this.
+const MAX_LAG_FOR_FREE_PROBES: Duration = Duration::from_millis(500);
 
 impl<T> Router<T> {
-    /// The search that is due when a route of this version leads nowhere.
+    /// The search that is due when the leader in a route of this version has turned a request away.
     fn search(&mut self, now: Uptime, version: RouteVersion) -> (SearchTarget, &mut Search) {
         let target = SearchTarget::Leader(version.range);
-        (target, self.open(now, target, Some(version)))
+        let search = self.open(now, target, Some(version));
+        search.awaits_suspect = false;
+        (target, search)
     }
 
     fn open(
@@ -39,7 +45,12 @@ impl<T> Router<T> {
         target: SearchTarget,
         version: Option<RouteVersion>,
     ) -> &mut Search {
-        let new = || Search::new(now, version, self.rng.random::<u32>().into());
+        let new = || {
+            let mut search = Search::new(now, version, self.rng.random::<u32>().into());
+            let leader = version.and_then(|version| version.leader);
+            search.awaits_suspect = leader.is_some_and(|leader| self.peers.is_suspected(leader));
+            search
+        };
         self.searches.entry(target).or_insert_with(new)
     }
 
@@ -85,7 +96,7 @@ impl<T> Router<T> {
         }
     }
 
-    /// Probes the ranges that `node` led at once, since it is no longer suspected.
+    /// Goes on at once with the ranges that `node` led, since it is no longer suspected.
     pub(super) fn resume_searches(&mut self, now: Uptime, node: NodeId) {
         let is_its =
             |search: &&mut Search| search.version.is_some_and(|it| it.leader == Some(node));
@@ -111,6 +122,21 @@ impl<T> Router<T> {
     pub(super) fn leader_found(&mut self, now: Uptime, range: RangeId, leader: NodeId) {
         self.routes.confirm_leader(range, leader);
         self.end_search(now, SearchTarget::Leader(range));
+    }
+
+    /// Takes the answer to a probe that has been given up. It is too old to change a route, but can confirm one.
+    pub(super) fn probe_answered_late(
+        &mut self,
+        now: Uptime,
+        from: NodeId,
+        ranges: &[RangeStatus],
+    ) {
+        for RangeStatus { route, .. } in ranges.iter().filter(|it| it.route.leader == Some(from)) {
+            let version = RouteVersion::of(route);
+            if self.routes.get(version.range).map(RouteVersion::of) == Some(version) {
+                self.end_search(now, SearchTarget::Leader(version.range));
+            }
+        }
     }
 
     pub(super) fn probe_failed(
@@ -186,9 +212,15 @@ impl<T> Router<T> {
     }
 
     pub(super) fn advance_searches(&mut self, now: Uptime) {
-        let due = self.searches.iter().filter(|(_, search)| now >= search.probe_at);
+        let is_due = |search: &Search| now >= search.probe_at || search.is_moot(&self.peers);
+        let due = self.searches.iter().filter(|(_, search)| is_due(search));
         for target in due.map(|(target, _)| *target).collect::<Vec<_>>() {
             let Some(search) = self.searches.get_mut(&target) else { continue };
+            if search.is_moot(&self.peers) {
+                self.write_time = self.write_time.min(MAX_WRITE_TIME_AFTER_SILENCE);
+                self.end_search(now, target);
+                continue;
+            }
             search.waiting.retain(|serial| self.pending.contains_key(serial));
             // Each takes a turn, so that a key which no node knows does not hold up the rest.
             let rotation = (search.probes as usize).checked_rem(search.waiting.len());
@@ -206,12 +238,19 @@ impl<T> Router<T> {
         let searches = u32::try_from(self.searches.len()).unwrap_or(u32::MAX);
         let timeout = (PROBE_TIMEOUT_PER_SEARCH.0 * searches)
             .clamp(PROBE_TIMEOUT, PROBE_TIMEOUT_PER_SEARCH.1);
+        let timeout = self.peers.stretch(timeout);
         let (Some(search), Some(pending)) =
             (self.searches.get_mut(&target), self.pending.get(&serial))
         else {
             return;
         };
         if now < search.probe_at {
+            return;
+        }
+        let is_first = search.probes == 0 && self.peers.lag.at(now) <= MAX_LAG_FOR_FREE_PROBES;
+        let frees_rows = |it| self.pending.get(it).is_some_and(Pending::frees_rows);
+        if !(is_first || self.peers.try_probe(now) || search.waiting.iter().any(frees_rows)) {
+            search.probe_at = now + backoff(u32::MAX, &mut self.rng);
             return;
         }
         let (key, at) = pending.request.target();
@@ -252,19 +291,28 @@ impl<T> Router<T> {
         }
 
         if let Some(node) = node {
-            self.probe(now, target, node, position.clone());
+            self.probe(now, Some(target), node, position.clone());
         }
         if look_up {
             self.look_up(now, target, position);
         }
     }
 
-    fn probe(&mut self, now: Uptime, target: SearchTarget, node: NodeId, position: Position) {
+    /// Asks `node` about a position, for the search `target` if there is one.
+    pub(super) fn probe(
+        &mut self,
+        now: Uptime,
+        target: Option<SearchTarget>,
+        node: NodeId,
+        position: Position,
+    ) {
         self.counters.probes += 1;
         let request = RangeRequest::Describe(position).into();
-        let probe =
-            self.enter(request, Owner::Probe(Some(target)), now + PROBE_DEADLINE, Some(node));
-        self.searches.entry(target).and_modify(|search| search.probe = Some(probe));
+        let deadline = now + self.peers.stretch(PROBE_DEADLINE);
+        let probe = self.enter(request, Owner::Probe(target), deadline, Some(node));
+        if let Some(search) = target.and_then(|target| self.searches.get_mut(&target)) {
+            search.probe = Some(probe);
+        }
         self.dispatch(now, probe);
     }
 
@@ -283,8 +331,8 @@ impl<T> Router<T> {
         self.counters.lookups += 1;
         self.looking_up = true;
         let request = Box::new(DirectoryRequest::Lookup { from, limit });
-        let lookup =
-            self.enter(Request::Directory(request), Owner::Lookup, now + PROBE_DEADLINE, None);
+        let deadline = now + self.peers.stretch(PROBE_DEADLINE);
+        let lookup = self.enter(Request::Directory(request), Owner::Lookup, deadline, None);
         self.dispatch(now, lookup);
     }
 }

@@ -1,41 +1,91 @@
 //! What the router does about a node that owes replies and says nothing: it may have failed, or
 //! only the link to it may have.
 
+use std::collections::BTreeSet;
+
 use rand::{RngExt, seq::IndexedRandom};
-use tally_types::{
-    Call, CallId, Forward, Key, NodeId, Position, RangeRequest, Request, Serial, Uptime,
+use tally_types::{Call, CallId, Forward, Key, NodeId, Position, Request, Uptime};
+
+use super::Router;
+use crate::{
+    peers::{Findings, Ping},
+    pending::RequestState,
 };
 
-use super::{Router, probing::PROBE_DEADLINE};
-use crate::pending::{Owner, RequestState};
-
-/// How many other replicas are asked about a silent node at once. One of them may be down too.
+/// How many other nodes are asked about a silent node at once. One of them may be down too.
 const WITNESSES: usize = 2;
 
 impl<T> Router<T> {
-    /// Pings `node`: directly, and also through others if it is suspected or has a detour.
-    pub(super) fn ping(&mut self, node: NodeId) {
-        self.ping_directly(node);
+    /// Does what is due for this router's own calls.
+    pub(super) fn leave_silent_nodes(&mut self, now: Uptime, findings: &mut Findings) {
+        let has_home = self.home.is_some();
+        for &(node, since) in &findings.given_up {
+            let is_old = |state| matches!(state, RequestState::Sent { at, .. } if at <= since);
+            self.recall(now, node, |pending| is_old(pending.state));
+        }
+        for &node in findings.unheard.iter().filter(|_| has_home) {
+            // The caller's home may be able to answer these. All others wait where they are.
+            let routes = self.routes.iter().map(|route| &route.descriptor);
+            let at_home =
+                routes.filter(|it| self.home.is_some_and(|home| it.voters.contains(&home)));
+            let at_home = BTreeSet::from_iter(at_home.map(|it| it.id));
+            self.recall(now, node, |pending| match pending.state {
+                RequestState::Sent { version: Some(version), .. } => {
+                    pending.suits_followers() && at_home.contains(&version.range)
+                }
+                _ => false,
+            });
+        }
+        for &node in &findings.overdue {
+            if self.recall(now, node, |pending| pending.relayed) > 0 {
+                self.peers.avoid_relay(now, node);
+            }
+        }
+        findings.unwitnessed.retain(|node| !self.look_for_successor(now, *node));
+    }
+
+    /// Whether it knows the nodes that such a ping had best go to.
+    pub(crate) fn can_send(&self, node: NodeId, ping: Ping) -> bool {
+        ping == Ping::Direct || self.neighbours(node).is_some()
+    }
+
+    pub(crate) fn ping(&mut self, now: Uptime, node: NodeId, ping: Ping) {
+        match ping {
+            Ping::Direct => self.ping_directly(now, node),
+            Ping::Indirect => self.ping_indirectly(node),
+            Ping::Others => {
+                self.references(node).into_iter().for_each(|other| self.ping_directly(now, other));
+            }
+        }
+    }
+
+    fn ping_directly(&mut self, now: Uptime, node: NodeId) {
+        let serial = self.next_serial();
+        self.peers.pinged(now, node, serial);
+        self.counters.pings += 1;
+        self.calls.push((node, Call::new(CallId::new(serial, 0), Request::Ping)));
+    }
+
+    fn ping_indirectly(&mut self, node: NodeId) {
         let relays = match self.peers.detour(node) {
             Some(via) => vec![via],
-            None if self.peers.is_suspected(node) => self.possible_detours(node),
-            None => return,
+            None => self.possible_detours(node),
         };
         let fresh = self.next_serial();
         let id = CallId::new(self.peers.indirect_ping(node, fresh), 0);
         let ping = Call { forward: Forward::To(node), ..Call::new(id, Request::Ping) };
+        self.counters.pings += relays.len() as u64;
         self.calls.extend(relays.into_iter().map(|relay| (relay, ping.clone())));
     }
 
-    pub(super) fn ping_directly(&mut self, node: NodeId) {
-        let id = CallId::new(self.next_serial(), 0);
-        self.calls.push((node, Call::new(id, Request::Ping)));
+    /// The voters of some range of `node`. They keep a path to it, and are in other zones.
+    fn neighbours(&self, node: NodeId) -> Option<&Vec<NodeId>> {
+        self.routes.iter().map(|route| &route.descriptor.voters).find(|it| it.contains(&node))
     }
 
-    /// Some nodes that share a range with `node`, and so keep a path to it. Home comes first.
+    /// Some nodes through which `node` may be reached. Home comes first.
     fn possible_detours(&mut self, node: NodeId) -> Vec<NodeId> {
-        let mut voters = self.routes.iter().map(|route| &route.descriptor.voters);
-        let mut others = voters.find(|it| it.contains(&node)).unwrap_or(&self.seeds).clone();
+        let mut others = self.neighbours(node).unwrap_or(&self.seeds).clone();
         let home = self.home.filter(|home| others.contains(home) && *home != node);
         others.retain(|it| *it != node && Some(*it) != home && self.peers.is_direct(*it));
         let first = self.rng.random_range(0..others.len().max(1));
@@ -43,16 +93,22 @@ impl<T> Router<T> {
         home.into_iter().chain(others).take(WITNESSES).collect()
     }
 
-    /// Takes the answer to a ping. If `relay` passed the ping on, calls can go that way too.
-    pub(super) fn ping_answered(&mut self, now: Uptime, relay: NodeId, ping: Serial) {
-        if let Some(node) = self.peers.indirect_ping_answered(now, relay, ping) {
-            self.resume_searches(now, node);
-        }
+    /// The nodes to compare the silent `node` with. It gets its own turn too, in case its ping was lost.
+    fn references(&mut self, node: NodeId) -> Vec<NodeId> {
+        let (before, after) = self.seeds.split_at(self.rng.random_range(0..=self.seeds.len()));
+        let neighbours = self.neighbours(node).into_iter().flatten();
+        let mut nodes =
+            Vec::from_iter(neighbours.chain(after).chain(before).copied().chain([node]));
+        let mut seen = BTreeSet::from_iter(self.home);
+        nodes.retain(|it| seen.insert(*it));
+        nodes.sort_by_cached_key(|it| self.peers.rank_as_reference(*it));
+        nodes.truncate(WITNESSES);
+        nodes
     }
 
     /// Asks other replicas whether the silent `node` still leads a range that a call is waiting for.
-    /// They answer as soon as it has a successor, which is sooner than pings can give it up.
-    pub(super) fn look_for_successor(&mut self, now: Uptime, node: NodeId) {
+    /// They answer as soon as it has a successor, which is sooner than pings can give it up. Returns whether there is such a call.
+    fn look_for_successor(&mut self, now: Uptime, node: NodeId) -> bool {
         self.decode_first_copies_with(node);
         let owed = self.pending.iter().filter_map(|(serial, pending)| match pending.state {
             RequestState::Sent { to, version: Some(version), .. }
@@ -62,22 +118,23 @@ impl<T> Router<T> {
             }
             _ => None,
         });
-        let Some((_, range, request)) = owed.min_by_key(|(serial, ..)| *serial) else { return };
-        let Some(route) = self.routes.get(range) else { return };
+        let Some((_, range, request)) = owed.min_by_key(|(serial, ..)| *serial) else {
+            return false;
+        };
+        let Some(route) = self.routes.get(range) else { return false };
         self.silent_leaders.insert(node, range);
         if route.leader != Some(node) {
-            return self.give_up_on_deposed(now);
+            self.give_up_on_deposed(now);
+            return true;
         }
         let (key, at) = request.target();
         let position = Position { key: Key::new(key), at };
         let mut others = route.descriptor.voters.clone();
         others.retain(|other| *other != node && self.peers.is_direct(*other));
         for other in Vec::from_iter(others.sample(&mut self.rng, WITNESSES).copied()) {
-            self.counters.probes += 1;
-            let request = RangeRequest::Describe(position.clone()).into();
-            let probe = self.enter(request, Owner::Probe(None), now + PROBE_DEADLINE, Some(other));
-            self.dispatch(now, probe);
+            self.probe(now, None, other, position.clone());
         }
+        true
     }
 
     /// Suspects each silent node that has turned out to have lost its lease.
@@ -87,16 +144,9 @@ impl<T> Router<T> {
             self.routes.get(*range).is_some_and(|route| route.leader != Some(*node))
         });
         for (node, _) in Vec::from_iter(deposed) {
-            self.suspect(now, node);
-        }
-    }
-
-    /// Moves the calls that are with `node` elsewhere, and those that go through it.
-    pub(super) fn suspect(&mut self, now: Uptime, node: NodeId) {
-        let behind_it = self.peers.detoured_through(node);
-        for node in behind_it.into_iter().chain([node]) {
-            if self.peers.suspect(node) {
-                self.recall(now, node, |_| true);
+            for node in self.peers.suspect(node) {
+                self.resend(now, node);
+                self.peers.give_up_on(now, node);
             }
         }
     }

@@ -4,5 +4,7 @@ mod cache;
 mod failures;
 mod finding;
 mod first_copies;
+mod lateness;
+mod pool;
 mod relays;
 mod world;

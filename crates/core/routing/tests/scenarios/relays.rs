@@ -78,7 +78,7 @@ fn a_dead_leader_opens_no_search_while_there_is_a_relay() {
 }
 
 #[test]
-fn a_cold_caller_waits_for_no_route_and_fills_its_cache_at_a_fixed_pace() {
+fn a_cold_caller_waits_for_no_route_and_fetches_a_page_for_a_hundred_requests() {
     let mut world = World::new(None);
     world.router.set_relays(Relays::new(2, (1..=10).map(|id| (NodeId(id), id % 5)), 0));
     for key in 1..200 {
@@ -89,5 +89,33 @@ fn a_cold_caller_waits_for_no_route_and_fills_its_cache_at_a_fixed_pace() {
         assert_eq!(world.finish(token), (start + 2, Ok(Response::Done)));
     }
     assert!(world.calls.iter().all(|(to, _)| to % 5 == 2));
-    assert_eq!((world.router.counters().probes, world.router.routes().len()), (2, 2));
+    assert_eq!((world.router.counters().probes, world.router.routes().len()), (1, 1));
+}
+
+/// Bug 973.
+#[test]
+fn a_relay_is_kept_while_it_is_the_leaseholder_that_is_slow_or_stuck() {
+    for mood in [Mood::Slow(2100), Mood::StuckOn(5)] {
+        let mut world = in_zone(2, 0);
+        world.set([1, 2], mood);
+        world.submit(write(5));
+        world.run(2050);
+        world.submit(write(6));
+        world.run(1);
+        let (to, _) = world.calls.iter().find(|(_, call)| call.request == write(6)).unwrap();
+        assert_eq!(*to, 2);
+    }
+}
+
+#[test]
+fn a_relay_that_sits_on_a_call_which_the_leaseholder_answers_is_avoided() {
+    for (delay, next) in [(10_000, 3), (2100, 2)] {
+        let mut world = in_zone(2, 0);
+        world.set([2], Mood::Slow(delay));
+        assert_eq!(world.ask(write(5)), Ok(Response::Done));
+        world.run(300);
+        world.submit(write(5));
+        world.run(1);
+        assert_eq!(world.writes(), [2, 1, next]);
+    }
 }

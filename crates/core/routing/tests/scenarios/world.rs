@@ -85,6 +85,8 @@ pub struct World {
     pub results: Vec<Option<(u64, Answer)>>,
     /// Whether reads and commits are packed, as a client's are.
     pub packs: bool,
+    /// Milliseconds that every reply spends in the network, beyond the usual.
+    pub lag: u64,
     arriving: Vec<(u64, NodeId, Reply)>,
     /// The calls that the router has left to its caller to send.
     steps: Vec<(NodeId, Call)>,
@@ -104,6 +106,7 @@ impl World {
             arriving: Vec::new(),
             steps: Vec::new(),
             packs: true,
+            lag: 0,
         };
         world.tell(1..=10, &route(1, 1, 0..1, &[8, 9, 10]));
         world
@@ -256,7 +259,7 @@ impl World {
             }
             _ => (0, self.serve(node, &request)),
         };
-        self.arriving.push((self.now + 2 + delay, node, Reply { id, result }));
+        self.arriving.push((self.now + 2 + self.lag + delay, node, Reply { id, result }));
     }
 
     fn pass_on(&mut self, forward: Forward, request: &Request) -> Result<Response, Rejection> {
