@@ -109,6 +109,9 @@ pub struct Args {
     /// Clients, each with a cache of routes of its own [default: one per thread]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub clients: Option<u16>,
+    /// Give each client its own connections, view of the nodes and budget for retries, as if it were a process
+    #[arg(long)]
+    pub share_nothing: bool,
     /// Threads that send, on each machine [default: by rate]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,

@@ -1,17 +1,21 @@
 //! The threads that offer one machine's share of the load.
 
 use std::{
+    mem,
     sync::{Arc, OnceLock},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use tally_checker::HistoryFile;
-use tally_client::{Client, Settings};
+use tally_client::{Client, Counters, Settings};
+use tally_system::open_files;
 use tokio::{
     runtime::{Builder, Runtime},
     sync::mpsc,
+    time::sleep_until,
 };
 
 use crate::{
@@ -24,6 +28,9 @@ use crate::{
     worker::{Findings, Origin, Worker, WorkerLog},
     workload::Schedule,
 };
+
+/// A thread's clients that share nothing connect this many at a time.
+const PARALLEL_CONNECTING: usize = 16;
 
 /// One machine's part in the load.
 pub struct Machine<'a> {
@@ -52,7 +59,7 @@ impl Machine<'_> {
                 Meter::new(measurements.clone()),
                 self.history.recorder(),
             );
-            load_thread.start(&self, log, offering.clone())
+            load_thread.start(&self, log, measurements.clone(), offering.clone())
         });
         let workers = workers.collect::<Result<Vec<_>, _>>()?;
         drop(offering);
@@ -88,6 +95,9 @@ impl LoadThread {
         books: &Books,
         schedules: Vec<Schedule>,
     ) -> anyhow::Result<Vec<Self>> {
+        if args.share_nothing {
+            open_files::raise_limit()?;
+        }
         let threads = schedules.len();
         let own = schedules.into_iter().enumerate().skip(machine).step_by(args.machines.into());
         own.map(|(index, schedule)| Self::connect(args, books, schedule, index, threads)).collect()
@@ -102,18 +112,25 @@ impl LoadThread {
     ) -> anyhow::Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let max_in_flight = args.max_in_flight.div_ceil(threads);
-        let settings = Settings {
-            max_in_flight,
-            zone: args.zone,
-            credentials: args.cluster.credentials()?,
-            ..Settings::default()
-        };
         let count = (index..args.clients.map_or(threads, usize::from)).step_by(threads).count();
-        let (clients, gateways) = runtime.block_on(async {
+        let pools = if args.share_nothing { count } else { 1 };
+        let connect = async |_| {
+            let settings = Settings {
+                max_in_flight: max_in_flight.div_ceil(pools),
+                zone: args.zone,
+                credentials: args.cluster.credentials()?,
+                ..Settings::default()
+            };
             let pool = Client::connect_with(args.cluster.addresses()?, settings).await?;
             books.admit(&pool).await?;
-            let clients = (0..count).map(|_| pool.sibling().with_timeout(args.timeout)).collect();
-            anyhow::Ok((clients, Gateways::connect(args, &pool, index, max_in_flight).await?))
+            anyhow::Ok(pool)
+        };
+        let (clients, gateways) = runtime.block_on(async {
+            let connecting = stream::iter(0..pools).map(connect).buffered(PARALLEL_CONNECTING);
+            let pools: Vec<_> = connecting.try_collect().await?;
+            let clients = pools.iter().cycle().take(count);
+            let clients = clients.map(|pool| pool.sibling().with_timeout(args.timeout)).collect();
+            anyhow::Ok((clients, Gateways::connect(args, &pools[0], index, max_in_flight).await?))
         })?;
         Ok(Self { runtime, clients, gateways, schedule })
     }
@@ -123,6 +140,7 @@ impl LoadThread {
         self,
         machine: &Machine,
         log: WorkerLog,
+        measurements: Arc<Mutex<Measurements>>,
         offering: mpsc::Sender<()>,
     ) -> std::io::Result<thread::JoinHandle<anyhow::Result<Findings>>> {
         let Self { runtime, clients, gateways, schedule } = self;
@@ -134,10 +152,29 @@ impl LoadThread {
         let worker = Worker { clients, gateways, funded, log, origin, tick, timeout, surge_end };
         thread::Builder::new().name("load".into()).spawn(move || {
             runtime.block_on(async {
-                worker.offer(schedule).await?;
+                let origin = worker.origin.instant;
+                tokio::select! {
+                    offered = worker.offer(schedule) => offered?,
+                    () = count_extra_calls(&worker.clients, origin, &measurements) => {}
+                }
                 drop(offering);
                 Ok(worker.settle().await)
             })
         })
+    }
+}
+
+/// Notes, at the end of each second, what the clients have sent beyond their requests. It never returns.
+async fn count_extra_calls(
+    clients: &[Client],
+    origin: Instant,
+    measurements: &Mutex<Measurements>,
+) {
+    let mut counted = 0;
+    for second in 0.. {
+        sleep_until((origin + Duration::from_secs(second + 1)).into()).await;
+        let counters = join_all(clients.iter().map(Client::counters)).await;
+        let sent: u64 = counters.iter().map(Counters::extra_calls).sum();
+        measurements.lock().note_extra_calls(second, sent - mem::replace(&mut counted, sent));
     }
 }

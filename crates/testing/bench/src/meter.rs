@@ -104,6 +104,7 @@ pub struct Tally {
     pub failures: BTreeMap<Cow<'static, str>, u64>,
     pub reads_failed: u64,
     pub audits_failed: u64,
+    pub extra_calls: u64,
     /// Of commits and declines.
     pub commits: Latencies,
     pub reads: Latencies,
@@ -122,6 +123,7 @@ impl Tally {
             failures: BTreeMap::new(),
             reads_failed: 0,
             audits_failed: 0,
+            extra_calls: 0,
             commits: empty.clone(),
             reads: empty.clone(),
             audits: empty,
@@ -162,6 +164,7 @@ impl Tally {
         self.conflicts += other.conflicts;
         self.reads_failed += other.reads_failed;
         self.audits_failed += other.audits_failed;
+        self.extra_calls += other.extra_calls;
         for (code, count) in &other.failures {
             *self.failures.entry(code.clone()).or_default() += count;
         }
@@ -192,6 +195,8 @@ pub struct Second {
     pub commit_p99_ms: f64,
     pub commit_max_ms: f64,
     pub read_p99_ms: f64,
+    /// The probes, look-ups, resends and pings that clients sent in that second.
+    pub extra_calls: u64,
     /// The widest clock uncertainty that any node reported; absent if none did.
     pub epsilon_ms: Option<f64>,
 }
@@ -235,6 +240,10 @@ impl Measurements {
         *widest = Some(epsilon).max(*widest);
     }
 
+    pub fn note_extra_calls(&mut self, second: u64, count: u64) {
+        self.entry(second).0.extra_calls += count;
+    }
+
     pub fn second(&self, second: usize) -> Option<Second> {
         let (tally, epsilon) = self.seconds.get(second)?;
         Some(Second {
@@ -249,6 +258,7 @@ impl Measurements {
             commit_p99_ms: tally.commits.ms(0.99),
             commit_max_ms: tally.commits.ms(1.0),
             read_p99_ms: tally.reads.ms(0.99),
+            extra_calls: tally.extra_calls,
             epsilon_ms: epsilon.map(|epsilon| epsilon.as_micros() as f64 / 1000.0),
         })
     }

@@ -66,11 +66,12 @@ pub struct Summary {
     /// Absent without `--feed`.
     pub feed: Option<FeedFigures>,
 
-    /// These five cover the warm-up too, and each client's first search for its routes.
+    /// These six cover the warm-up too, and each client's first search for its routes.
     pub redirects: u64,
     pub probes: u64,
     pub lookups: u64,
     pub resends: u64,
+    pub pings: u64,
     pub most_redirects_per_client: u64,
     /// Each node of a lab, in order; empty for any other cluster.
     pub servers: Vec<Usage>,
@@ -183,6 +184,7 @@ impl Summary {
             probes: sum.probes,
             lookups: sum.lookups,
             resends: sum.resends,
+            pings: sum.pings,
             most_redirects_per_client: counters.iter().map(|it| it.redirects).max().unwrap_or(0),
             server_cpu_seconds: servers.iter().map(|node| node.cpu_seconds).sum(),
             written_bytes_per_transfer: per_copy(|node| node.written_bytes as f64),

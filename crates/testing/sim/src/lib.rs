@@ -84,7 +84,7 @@ pub use rng::Rng;
 pub use run::{Outcome, Plan};
 pub use scale::{Scale, Second};
 pub use scene::{Paid, Scene};
-pub use sim_client::SimClient;
+pub use sim_client::{ClientLink, LinkQueue, SimClient};
 pub use stalls::RandomStalls;
 pub use traffic::{Latencies, Mix, MixLatencies, Shape, Traffic};
 pub use workload::{BANK, Workload};

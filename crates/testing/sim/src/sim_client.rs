@@ -3,8 +3,10 @@
 //! A connection keeps its order and never repeats a message, but it can break at any moment, and
 //! calls that were on their way may still arrive after that.
 
+mod link;
+
 use std::{
-    cell::RefCell,
+    cell::{RefCell, RefMut},
     collections::{BTreeMap, BTreeSet},
     mem,
     rc::Rc,
@@ -25,10 +27,12 @@ use tally_types::{
     Call, Failure, NodeId, PackedRequests, Reply, Request, Response, Timestamp, Uptime,
 };
 
+pub use self::link::{ClientLink, LinkQueue};
 use crate::{Rng, event_queue::EventQueue, world::Event};
 
 const TICK: Duration = Duration::from_millis(10);
 
+type Calls = BTreeMap<ClientId, Vec<Call>>;
 type Done = oneshot::Sender<Result<Response, Failure>>;
 
 /// What tasks share with the world around them.
@@ -39,6 +43,14 @@ struct Shared {
     sleeps: Vec<(Duration, oneshot::Sender<()>)>,
     /// Seeded by the first client.
     rng: Option<Rng>,
+    link: Option<ClientLink>,
+}
+
+impl Shared {
+    /// Has the clients run again after this long.
+    fn wake_after(&mut self, time: Duration) {
+        self.sleeps.push((time, oneshot::channel().0));
+    }
 }
 
 /// The simulated transport and runtime under a production client: what a task uses to reach the
@@ -72,6 +84,11 @@ impl SimClient {
     /// Runs a task to its end, with nobody waiting for it.
     pub fn detach(&self, task: impl Future + 'static) {
         self.spawner.spawn_local(task.map(drop)).expect("the world outlives its tasks");
+    }
+
+    /// The link that all clients share. There is none until it is first asked for.
+    pub fn link(&self) -> RefMut<'_, ClientLink> {
+        RefMut::map(self.shared.borrow_mut(), |shared| shared.link.get_or_insert_default())
     }
 
     /// A clone that gives each request at most this long.
@@ -185,6 +202,16 @@ impl SimClients {
     }
 
     pub fn receive(&mut self, time: Timestamp, id: ClientId, replies: Vec<Reply>) {
+        if let shared = &mut *self.shared.borrow_mut()
+            && let Some(link) = &mut shared.link
+        {
+            let delay = link.replies.push(time, id, replies);
+            return shared.wake_after(delay);
+        }
+        self.deliver(time, id, replies);
+    }
+
+    fn deliver(&mut self, time: Timestamp, id: ClientId, replies: Vec<Reply>) {
         let Connection { index, node, .. } = *self.connection(id);
         self.touched.insert(index);
         let ClientState { router, connected, .. } = &mut self.states[index];
@@ -217,9 +244,12 @@ impl SimClients {
     }
 
     /// Runs the tasks until all of them wait, and returns the calls to send.
-    pub fn run(&mut self, queue: &mut EventQueue<Event>) -> BTreeMap<ClientId, Vec<Call>> {
+    pub fn run(&mut self, queue: &mut EventQueue<Event>) -> Calls {
         self.shared.borrow_mut().time = queue.time();
         let now = uptime(queue.time());
+        while let Some((id, replies)) = self.next_replies(queue.time()) {
+            self.deliver(queue.time(), id, replies);
+        }
         loop {
             for &state in &self.touched {
                 self.states[state]
@@ -253,6 +283,8 @@ impl SimClients {
                 }
             }
         }
+        let calls = self.take_calls();
+        let calls = self.cross_link(queue.time(), calls);
         for (time, wake) in self.shared.borrow_mut().sleeps.drain(..) {
             queue.after(time, Event::Wake(wake));
         }
@@ -260,11 +292,29 @@ impl SimClients {
             self.ticking = true;
             queue.after(TICK, Event::Tick);
         }
-        self.take_calls()
+        calls
     }
 
-    fn take_calls(&mut self) -> BTreeMap<ClientId, Vec<Call>> {
-        let mut calls = BTreeMap::<_, Vec<_>>::new();
+    fn next_replies(&self, time: Timestamp) -> Option<(ClientId, Vec<Reply>)> {
+        self.shared.borrow_mut().link.as_mut()?.replies.pop(time)
+    }
+
+    /// Gives new calls to the link, if there is one, and returns those that have got through.
+    fn cross_link(&self, time: Timestamp, calls: Calls) -> Calls {
+        let shared = &mut *self.shared.borrow_mut();
+        let Some(link) = &mut shared.link else { return calls };
+        let delays =
+            Vec::from_iter(calls.into_iter().map(|(id, it)| link.calls.push(time, id, it)));
+        let mut crossed = Calls::new();
+        while let Some((id, calls)) = link.calls.pop(time) {
+            crossed.entry(id).or_default().extend(calls);
+        }
+        delays.into_iter().for_each(|delay| shared.wake_after(delay));
+        crossed
+    }
+
+    fn take_calls(&mut self) -> Calls {
+        let mut calls = Calls::new();
         for index in mem::take(&mut self.touched) {
             let ClientState { router, first_copies, beside, connected } = &mut self.states[index];
             for (node, call) in router.take_calls().chain(first_copies.drain(..)) {

@@ -57,6 +57,7 @@ mod sound_engine;
 mod stalls;
 mod statements;
 mod stores;
+mod storms;
 mod stragglers;
 mod stuck_locks;
 mod sweep_graphs;
