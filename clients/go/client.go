@@ -71,13 +71,16 @@ type Config struct {
 
 // A Client is a connection to a cluster.
 type Client struct {
-	config Config
-	nodes  []*grpc.ClientConn
+	config   Config
+	channels *channels
 	// The index of the node that has the stream, or is being tried.
 	streamNode atomic.Int32
 	// The index of the node for calls that a stream cannot carry.
 	unaryNode atomic.Int32
 	queue     chan *attempt
+	// The last stream that was open. Only keepStream uses it.
+	left     *stream
+	patience patience
 	// The first history that a node has named, or as much of its id as is known.
 	seenHistory atomic.Pointer[string]
 	// Ends when the client is closed.
@@ -108,24 +111,24 @@ func Connect(config Config) (*Client, error) {
 	}
 	redial := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 2, Jitter: 0.2, MaxDelay: lastPause}
 
-	c := &Client{config: config, queue: make(chan *attempt, 4096)}
-	c.life, c.stop = context.WithCancel(context.Background())
-	for _, address := range config.Addresses {
-		node, err := grpc.NewClient(address,
+	channels, err := newChannels(len(config.Addresses), config.SilenceTimeout/2, func(node int32) (*grpc.ClientConn, error) {
+		return grpc.NewClient(config.Addresses[node],
 			grpc.WithTransportCredentials(security),
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: config.SilenceTimeout}),
 			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second}),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 			grpc.WithInitialWindowSize(windowBytes),
 			grpc.WithInitialConnWindowSize(windowBytes))
-		if err != nil {
-			c.Close()
-			return nil, fmt.Errorf("tallydb: %w", err)
-		}
-		c.nodes = append(c.nodes, node)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("tallydb: %w", err)
 	}
+
+	c := &Client{config: config, channels: channels, queue: make(chan *attempt, 4096)}
+	c.patience.usual = config.SilenceTimeout
+	c.life, c.stop = context.WithCancel(context.Background())
 	// So that many processes spread over the nodes.
-	c.streamNode.Store(int32(uuid.New().ID() % uint32(len(c.nodes))))
+	c.streamNode.Store(int32(uuid.New().ID() % uint32(len(config.Addresses))))
 	c.unaryNode.Store(c.streamNode.Load())
 	go c.keepStream()
 	return c, nil
@@ -134,9 +137,7 @@ func Connect(config Config) (*Client, error) {
 // Close ends the calls under way, and all later ones, with ErrClosed or ErrOutcomeUnknown.
 func (c *Client) Close() {
 	c.stop()
-	for _, node := range c.nodes {
-		node.Close()
-	}
+	c.channels.close()
 }
 
 // Address is that of the node that the client is using.
@@ -199,7 +200,7 @@ func (c *Client) sendLargeBatch(ctx context.Context, batch *pb.CreateTransfersRe
 		}
 		answer := &pb.StreamAnswer{Reply: &pb.StreamAnswer_Results{Results: results}}
 		if isCutShort(answer) {
-			c.unaryNode.CompareAndSwap(node, c.next(node))
+			c.leaveUnaryNode(node)
 		}
 		return answer, nil
 	})
@@ -241,19 +242,26 @@ func (c *Client) invoke(ctx context.Context, node int32, method string, request,
 	silence := c.config.SilenceTimeout + time.Since(began)
 	ctx, cancel := context.WithTimeout(c.withHeaders(ctx), work+silence)
 	defer cancel()
+	channel := c.channels.borrow(node)
+	defer c.channels.giveBack(channel)
 	if work == unbounded {
-		go probe(ctx, c.nodes[node], silence, cancel)
+		go probe(ctx, channel.ClientConn, silence, cancel)
 	}
 	var headers, trailers metadata.MD
-	err := c.nodes[node].Invoke(ctx, method, request, answer, grpc.Header(&headers), grpc.Trailer(&trailers))
+	err := channel.Invoke(ctx, method, request, answer, grpc.Header(&headers), grpc.Trailer(&trailers))
 	if err == nil {
 		return c.keepToHistory(headers)
 	}
 	problem := fromStatus(err, trailers)
 	if problem.isTransient() {
-		c.unaryNode.CompareAndSwap(node, c.next(node))
+		c.leaveUnaryNode(node)
 	}
 	return problem
+}
+
+func (c *Client) leaveUnaryNode(node int32) {
+	c.channels.replace(node)
+	c.unaryNode.CompareAndSwap(node, c.next(node))
 }
 
 // probe asks a node for small reads until ctx ends, and hangs up after a silence with no useful answer.
@@ -277,4 +285,4 @@ func probe(ctx context.Context, node *grpc.ClientConn, silence time.Duration, ha
 	}
 }
 
-func (c *Client) next(node int32) int32 { return (node + 1) % int32(len(c.nodes)) }
+func (c *Client) next(node int32) int32 { return (node + 1) % int32(len(c.config.Addresses)) }

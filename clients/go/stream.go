@@ -87,8 +87,11 @@ func (c *Client) keepStream() {
 			c.pause(c.life, reconnectPause)
 			continue
 		}
-		if failures++; failures < len(c.nodes) && refusal.isTransient() {
+		if failures++; failures < len(c.config.Addresses) && refusal.isTransient() {
 			continue
+		}
+		if !refusal.isTransient() {
+			c.left.supersede()
 		}
 		c.refuseQueued(refusal)
 		c.pause(c.life, reconnectPause)
@@ -99,30 +102,59 @@ func (c *Client) keepStream() {
 // It claims no attempt, since a caller whose time runs out just then would take its attempt for sent.
 func (c *Client) refuseQueued(refusal *Error) {
 	for waiting := len(c.queue); waiting > 0; waiting-- {
-		(<-c.queue).done <- result{problem: refusal}
+		if a := takeWaiting(c.queue); a != nil {
+			a.done <- result{problem: refusal}
+		}
+	}
+}
+
+func takeWaiting(queue <-chan *attempt) *attempt {
+	select {
+	case a := <-queue:
+		return a
+	default:
+		return nil
 	}
 }
 
 // leaveNode moves the stream on, and the unary calls too if they go to the same node.
 func (c *Client) leaveNode() {
 	node := c.streamNode.Load()
-	c.unaryNode.CompareAndSwap(node, c.next(node))
+	c.leaveUnaryNode(node)
 	c.streamNode.Store(c.next(node))
 }
 
-// converse carries requests to the current node until the stream ends. If the stream cannot be
-// opened, it sends nothing and says why.
+// converse carries requests to the current node until the stream ends or falls silent. If the stream
+// cannot be opened, it sends nothing and says why.
 func (c *Client) converse() *Error {
 	ctx, hangUp := context.WithCancel(c.withHeaders(c.life))
-	defer hangUp()
+	channel := c.channels.borrow(c.streamNode.Load())
+	s := &stream{unanswered: map[uint64]*attempt{}, patience: &c.patience, hangUp: hangUp}
+	if refusal := c.open(ctx, channel, s); refusal != nil {
+		hangUp()
+		c.channels.giveBack(channel)
+		return refusal
+	}
+	c.left.supersede()
+	c.left = s
+
+	s.sending, s.leave = context.WithCancel(ctx)
+	s.watchdog = time.AfterFunc(unbounded, s.expire)
+	go func() {
+		s.run(c.queue)
+		c.channels.giveBack(channel)
+	}()
+	<-s.sending.Done()
+	return nil
+}
+
+func (c *Client) open(ctx context.Context, channel *channel, s *stream) *Error {
 	heartbeat := strconv.FormatInt(c.config.SilenceTimeout.Milliseconds()/probes, 10)
 	ctx = metadata.AppendToOutgoingContext(ctx, "tallydb-heartbeat-ms", heartbeat)
-	s := &stream{unanswered: map[uint64]*attempt{}, timeout: c.config.SilenceTimeout}
-	s.watchdog = time.AfterFunc(s.timeout, hangUp)
-	defer s.watchdog.Stop()
+	defer time.AfterFunc(c.config.SilenceTimeout, s.hangUp).Stop()
 
 	var err error
-	if s.rpc, err = pb.NewLedgerStreamClient(c.nodes[c.streamNode.Load()]).Exchange(ctx); err != nil {
+	if s.rpc, err = pb.NewLedgerStreamClient(channel).Exchange(ctx); err != nil {
 		return fromStatus(err, nil).withoutDoubt()
 	}
 	// Headers show that the node has taken the token, so a refusal leaves no request in doubt.
@@ -131,21 +163,8 @@ func (c *Client) converse() *Error {
 		_, err = s.rpc.Recv()
 		return fromStatus(err, s.rpc.Trailer()).withoutDoubt()
 	}
-	s.watchdog.Stop()
 	if problem := c.keepToHistory(headers); problem != nil {
 		return problem.withoutDoubt()
-	}
-
-	sent := make(chan struct{})
-	go func() {
-		s.send(ctx, c.queue)
-		close(sent)
-	}()
-	err = s.receive()
-	hangUp()
-	<-sent
-	for _, a := range s.unanswered {
-		a.done <- result{problem: &Error{Code: ErrOutcomeUnknown.Code, Detail: "the stream ended: " + err.Error()}}
 	}
 	return nil
 }
@@ -185,25 +204,112 @@ func (c *Client) withHeaders(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+c.config.Token)
 }
 
+// patience says how long a node may be silent about a request. Each try gets longer than the last, so that
+// a large message gets through a slow link in the end.
+type patience struct {
+	usual time.Duration
+
+	mutex sync.Mutex
+	// The requests that were last taken from a silent node, and what they are now allowed.
+	retried map[*pb.StreamRequest]bool
+	longer  time.Duration
+}
+
+func (p *patience) with(request *pb.StreamRequest) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.retried[request] {
+		return p.longer
+	}
+	return p.usual
+}
+
+func (p *patience) extend(unanswered map[uint64]*attempt) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	retried, last := map[*pb.StreamRequest]bool{}, p.usual
+	for _, a := range unanswered {
+		if retried[a.request] = true; p.retried[a.request] {
+			last = p.longer
+		}
+	}
+	p.retried, p.longer = retried, 2*last
+}
+
 // A stream is one call of LedgerStream.Exchange.
+//
+// New requests leave a silent node at once. Those that it has are sent again only when another stream has
+// opened, which shows that the silence is not the network's.
 type stream struct {
-	rpc     pb.LedgerStream_ExchangeClient
-	timeout time.Duration
+	rpc      pb.LedgerStream_ExchangeClient
+	patience *patience
+	hangUp   func()
+	// Ends when the stream is left, or has ended.
+	sending context.Context
+	leave   func()
 
 	mutex      sync.Mutex
 	unanswered map[uint64]*attempt
 	// No lower tag is unanswered.
 	oldestTag uint64
-	// Ends the stream if it fires. It runs while the node owes a useful answer to the awaited request.
+	// It runs while the node owes a useful answer to the awaited request.
 	watchdog *time.Timer
 	// The request that was last refused, or else the oldest. Nil while the watchdog is stopped.
 	awaited *pb.StreamRequest
+	// The watchdog has fired, and no useful answer has come since.
+	isOverdue    bool
+	isSuperseded bool
+}
+
+func (s *stream) run(queue <-chan *attempt) {
+	sent := make(chan struct{})
+	go func() {
+		s.send(s.sending, queue)
+		close(sent)
+	}()
+	err := s.receive()
+	s.hangUp()
+	<-sent
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.watchdog.Stop()
+	if s.isOverdue && len(s.unanswered) > 0 {
+		s.patience.extend(s.unanswered)
+	}
+	for _, a := range s.unanswered {
+		a.done <- result{problem: &Error{Code: ErrOutcomeUnknown.Code, Detail: "the stream ended: " + err.Error()}}
+	}
+}
+
+func (s *stream) expire() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isOverdue = true
+	s.leave()
+	s.endIfDone()
+}
+
+// supersede notes that another stream has opened, or that none will. There may be no stream yet.
+func (s *stream) supersede() {
+	if s == nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isSuperseded = true
+	s.endIfDone()
+}
+
+func (s *stream) endIfDone() {
+	if s.sending.Err() != nil && (len(s.unanswered) == 0 || s.isOverdue && s.isSuperseded) {
+		s.hangUp()
+	}
 }
 
 // send puts all that is waiting into each message. With no timer, a lone request leaves at once,
 // and batches grow with the load.
 func (s *stream) send(ctx context.Context, queue <-chan *attempt) {
-	for tag := uint64(0); ; {
+	for tag := uint64(0); ctx.Err() == nil; {
 		var next *attempt
 		select {
 		case next = <-queue:
@@ -219,8 +325,8 @@ func (s *stream) send(ctx context.Context, queue <-chan *attempt) {
 				s.unanswered[tag] = next
 				message.Requests = append(message.Requests, &pb.StreamRequest{Tag: tag, Call: next.request.Call})
 			}
-			if next = nil; size < batchBytes && len(queue) > 0 {
-				next = <-queue
+			if next = nil; size < batchBytes {
+				next = takeWaiting(queue)
 			}
 		}
 		if s.awaited == nil {
@@ -266,11 +372,13 @@ func (s *stream) receive() error {
 		if hasContact || hasAwaited {
 			s.restartWatchdog()
 		}
+		s.endIfDone()
 		s.mutex.Unlock()
 	}
 }
 
 func (s *stream) restartWatchdog() {
+	s.isOverdue = false
 	if len(s.unanswered) == 0 {
 		s.awaited = nil
 		s.watchdog.Stop()
@@ -280,5 +388,5 @@ func (s *stream) restartWatchdog() {
 		s.oldestTag++
 	}
 	s.awaited = s.unanswered[s.oldestTag].request
-	s.watchdog.Reset(s.timeout)
+	s.watchdog.Reset(s.patience.with(s.awaited))
 }

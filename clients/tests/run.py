@@ -14,6 +14,7 @@ from contextlib import AsyncExitStack
 from pathlib import Path
 
 import cut_off
+import held_link
 import histories
 import strangers
 import long_audit
@@ -205,13 +206,15 @@ async def main(names):
         print("clients: an audit leaves a faulty node, and stays with a slow one: ok", flush=True)
         await asyncio.gather(*map(cut_off.check, drivers))
         print("clients: a node that is cut off is left, whatever it still answers: ok", flush=True)
+        await asyncio.gather(*map(held_link.check, drivers))
+        print("clients: a late link gets nothing twice, and one address is dialled anew: ok", flush=True)
         await asyncio.gather(*map(ordered_tries.check, drivers))
         print("clients: an ordered batch's results are true of all its tries: ok", flush=True)
         await asyncio.gather(*map(strangers.check, drivers))
         print("clients: a client keeps to the cluster of its first answer, and needs cursors: ok", flush=True)
         await histories.check(drivers)
         print("clients: a client keeps to one history across a restore: ok", flush=True)
-    print(f"clients: {(len(scenarios) + 5) * len(drivers)} passed, 0 failed")
+    print(f"clients: {(len(scenarios) + 6) * len(drivers)} passed, 0 failed")
 
 
 asyncio.run(main(sys.argv[1:] or DRIVERS))

@@ -1,7 +1,11 @@
 // Carries single tries at requests to the cluster. Most share one stream to one node, as
 // docs/developers/streaming.md describes. The few calls that a stream cannot carry are unary.
+//
+// New requests leave a silent node at once. Those that it has are sent again only when another stream has
+// opened, which shows that the silence is not the network's.
 
 import * as grpc from "@grpc/grpc-js";
+import { type Channel, Channels } from "./channels.js";
 import { optional, text, timeout } from "./checks.js";
 import { type ErrorCode, TallyError } from "./errors.js";
 import { type StreamAnswer, StreamAnswers } from "./generated/tallydb/v1/stream.js";
@@ -17,14 +21,6 @@ const PROBES = 4;
 /** A read that a tenant may make too, and that a node cannot answer while it is cut off. */
 const PROBE_METHOD = "/tallydb.v1.Ledger/GetPeriods";
 const PROBE = Buffer.alloc(0);
-const CHANNEL_OPTIONS: grpc.ChannelOptions = {
-  "grpc.initial_reconnect_backoff_ms": 100,
-  "grpc.max_reconnect_backoff_ms": 1000,
-  "grpc.keepalive_time_ms": 10_000,
-  "grpc.max_receive_message_length": -1,
-  // An HTTP/2 window that no load fills.
-  "grpc-node.flow_control_window": 16 << 20,
-};
 
 /** One try at a request. */
 interface Attempt {
@@ -38,7 +34,11 @@ interface Attempt {
 /** One call of LedgerStream.Exchange. */
 interface Stream {
   rpc: grpc.ClientDuplexStream<Buffer, StreamAnswers>;
+  address: string;
+  channel: Channel;
   isOpen: boolean;
+  /** The watchdog has fired, and no useful answer has come since. */
+  isOverdue: boolean;
   unanswered: Map<bigint, Attempt>;
   /** Whether the node's last message of answers had a useful one. */
   isUseful: boolean;
@@ -56,12 +56,17 @@ function isPartOf(part: string, history: string): boolean {
 export class Connection {
   /** The one that was named, or else the first that a node has named. */
   history?: string;
-  private readonly nodes: grpc.Client[];
+  private readonly channels: Channels;
   private readonly headers = new grpc.Metadata();
   private readonly silenceTimeoutMs: number;
   private streamNode: number;
   private unaryNode: number;
   private stream?: Stream;
+  /** An earlier stream, which may yet answer. */
+  private left?: Stream;
+  /** The requests that were last taken from a silent node, and the silence that they are now allowed. */
+  private retried = new Set<bigint>();
+  private retriedTimeoutMs = 0;
   private readonly waiting = new Map<bigint, Attempt>();
   private isFlushDue = false;
   /** Why the last stream did not open. */
@@ -76,13 +81,13 @@ export class Connection {
     const credentials = usesTls
       ? grpc.credentials.createSsl(config.ca === undefined ? null : Buffer.from(config.ca))
       : grpc.credentials.createInsecure();
-    this.nodes = config.addresses.map((address) => new grpc.Client(address, credentials, CHANNEL_OPTIONS));
+    this.channels = new Channels(config.addresses, credentials, this.silenceTimeoutMs / 2);
     if (config.token) this.headers.set("authorization", `Bearer ${config.token}`);
     this.history = optional(text, config.history, "history") || undefined;
     if (this.history) this.headers.set("tallydb-history", this.history);
     this.headers.set("tallydb-heartbeat-ms", String(Math.floor(this.silenceTimeoutMs / PROBES)));
     // The start is random, so that many processes spread over the nodes.
-    this.streamNode = this.unaryNode = Math.floor(Math.random() * this.nodes.length);
+    this.streamNode = this.unaryNode = Math.floor(Math.random() * config.addresses.length);
     this.openStream();
   }
 
@@ -93,8 +98,9 @@ export class Connection {
   close(): void {
     this.isClosed = true;
     if (this.stream) this.endStream(this.stream, closed());
+    if (this.left) this.endStream(this.left, closed());
     this.failWaiting(closed());
-    for (const node of this.nodes) node.close();
+    this.channels.close();
   }
 
   /** Has a request sent once on the stream. */
@@ -131,21 +137,22 @@ export class Connection {
     return new Promise((resolve) => {
       if (this.isClosed) return resolve(closed());
       const node = this.unaryNode;
+      const channel = this.channels.borrow(node);
       // Each try gets longer than the last, so that a slow answer gets through in the end.
       const silenceMs = timeout(this.silenceTimeoutMs + spentMs, "silenceTimeoutMs");
       const options = { deadline: Date.now() + Math.min(timeoutMs, workMs + silenceMs) };
-      const stopProbing = workMs === Infinity ? this.probe(node, silenceMs, () => rpc.cancel()) : undefined;
+      const stopProbing =
+        workMs === Infinity ? this.probe(channel, silenceMs, () => rpc.cancel()) : undefined;
       let headers: grpc.Metadata | undefined;
       const finish = (status: grpc.ServiceError | null, answer?: T) => {
         stopProbing?.();
         const error = status ? fromStatus(status) : this.keepToHistory(headers);
         const result = error ? error : answer!;
-        if (saysNotNow(result) && this.unaryNode === node) {
-          this.unaryNode = (node + 1) % this.nodes.length;
-        }
+        if (saysNotNow(result)) this.leaveAddress(node);
+        this.channels.giveBack(channel);
         resolve(result);
       };
-      const rpc = this.nodes[node].makeUnaryRequest(
+      const rpc = channel.client.makeUnaryRequest(
         method,
         asIs,
         parse,
@@ -181,12 +188,12 @@ export class Connection {
   }
 
   /** Asks for small reads until it is stopped, and hangs up after a silence with no useful answer. */
-  private probe(node: number, silenceMs: number, hangUp: () => void): () => void {
+  private probe(channel: Channel, silenceMs: number, hangUp: () => void): () => void {
     let isStopped = false;
     let rpc: grpc.ClientUnaryCall | undefined;
     const ask = () => {
       if (this.isClosed) return hangUp();
-      rpc = this.nodes[node].makeUnaryRequest(PROBE_METHOD, asIs, asIs, PROBE, this.headers, (status) => {
+      rpc = channel.client.makeUnaryRequest(PROBE_METHOD, asIs, asIs, PROBE, this.headers, (status) => {
         if (isStopped) return;
         if (!status || !fromStatus(status).isTransient) watchdog.refresh();
         pause.refresh();
@@ -215,13 +222,22 @@ export class Connection {
 
   private openStream(): void {
     if (this.isClosed) return;
-    const rpc = this.nodes[this.streamNode].makeBidiStreamRequest(
+    const channel = this.channels.borrow(this.streamNode);
+    const rpc = channel.client.makeBidiStreamRequest(
       "/tallydb.v1.LedgerStream/Exchange",
       asIs,
       (encoded) => StreamAnswers.decode(encoded),
       this.headers,
     );
-    const stream: Stream = { rpc, isOpen: false, unanswered: new Map(), isUseful: true };
+    const stream: Stream = {
+      rpc,
+      address: this.address,
+      channel,
+      isOpen: false,
+      isOverdue: false,
+      unanswered: new Map(),
+      isUseful: true,
+    };
     this.stream = stream;
     this.startWatchdog(stream);
     // Headers show that the node has taken the token, so a refusal leaves no request in doubt.
@@ -231,6 +247,7 @@ export class Connection {
       stream.isOpen = true;
       this.refusal = undefined;
       stopWatchdog(stream);
+      this.endLeftIfDone();
       this.flushSoon();
     });
     rpc.on("drain", () => this.flushSoon());
@@ -240,30 +257,71 @@ export class Connection {
   }
 
   private endStream(stream: Stream, ending: TallyError): void {
-    if (this.stream !== stream) return;
-    this.stream = undefined;
+    if (this.left === stream) this.left = undefined;
+    else if (this.stream === stream) this.moveOn();
+    else return;
     stopWatchdog(stream);
     stream.rpc.cancel();
+    this.channels.giveBack(stream.channel);
 
     const unknown = new TallyError("outcome_unknown", `the stream ended: ${ending.detail}`);
     for (const attempt of stream.unanswered.values()) attempt.settle(unknown);
     stream.unanswered.clear();
-    if (!stream.isOpen) {
-      this.refusal = withoutDoubt(ending);
-      if (!ending.isTransient) this.failWaiting(ending);
-    }
-    const next = (this.streamNode + 1) % this.nodes.length;
-    if (this.unaryNode === this.streamNode) this.unaryNode = next;
-    this.streamNode = next;
+    if (stream.isOpen) return;
+    this.refusal = withoutDoubt(ending);
+    if (ending.isTransient) return;
+    this.failWaiting(ending);
+    if (this.left) this.endSilent(this.left);
+  }
+
+  /** Has a stream opened to the next address. */
+  private moveOn(): void {
+    this.stream = undefined;
+    this.streamNode = this.leaveAddress(this.streamNode);
     setTimeout(() => this.openStream(), Math.random() * RECONNECT_PAUSE_MS);
   }
 
+  /** Moves the unary calls on, if they go to this address. Returns the next. */
+  private leaveAddress(node: number): number {
+    this.channels.replace(node);
+    const next = (node + 1) % this.config.addresses.length;
+    if (this.unaryNode === node) this.unaryNode = next;
+    return next;
+  }
+
+  private endLeftIfDone(): void {
+    const left = this.left;
+    if (left && (left.unanswered.size === 0 || (left.isOverdue && this.stream?.isOpen))) this.endSilent(left);
+  }
+
+  private endSilent(stream: Stream): void {
+    if (stream.unanswered.size > 0) {
+      // Each try gets longer than the last, so that a large message gets through a slow link in the end.
+      const isAgain = [...this.retried].some((tag) => stream.unanswered.has(tag));
+      const lastMs = isAgain ? this.retriedTimeoutMs : this.silenceTimeoutMs;
+      this.retriedTimeoutMs = timeout(2 * lastMs, "silenceTimeoutMs");
+      this.retried = new Set(stream.unanswered.keys());
+    }
+    this.endStream(stream, new TallyError("unavailable", `${stream.address} has stopped answering`));
+  }
+
+  private expire(stream: Stream): void {
+    if (!stream.isOpen) return this.endSilent(stream);
+    stream.isOverdue = true;
+    if (this.stream === stream) {
+      if (this.left) this.endSilent(this.left);
+      this.left = stream;
+      this.moveOn();
+    }
+    this.endLeftIfDone();
+  }
+
   private startWatchdog(stream: Stream): void {
-    const leave = () =>
-      this.endStream(stream, new TallyError("unavailable", `${this.address} has stopped answering`));
     if (stream.watchdog) return;
-    stream.watchdog = setTimeout(leave, this.silenceTimeoutMs);
     stream.awaited = stream.unanswered.keys().next().value;
+    const isRetried = stream.awaited !== undefined && this.retried.has(stream.awaited);
+    const timeoutMs = isRetried ? this.retriedTimeoutMs : this.silenceTimeoutMs;
+    stream.watchdog = setTimeout(() => this.expire(stream), timeoutMs);
   }
 
   /** The requests of one turn of the event loop leave together, so batches grow with the load. */
@@ -314,9 +372,11 @@ export class Connection {
       stream.unanswered.delete(answer.tag);
       attempt.settle(result);
     }
-    if (!hasContact && !hasAwaited) return;
-    stopWatchdog(stream);
-    if (stream.unanswered.size > 0) this.startWatchdog(stream);
+    if (hasContact || hasAwaited) {
+      stopWatchdog(stream);
+      if (stream.unanswered.size > 0) this.startWatchdog(stream);
+    }
+    this.endLeftIfDone();
   }
 }
 
@@ -339,6 +399,7 @@ function showsContact(attempt: Attempt, answer: StreamAnswer): boolean {
 function stopWatchdog(stream: Stream): void {
   clearTimeout(stream.watchdog);
   stream.watchdog = undefined;
+  stream.isOverdue = false;
 }
 
 function asIs(encoded: Buffer): Buffer {

@@ -3,6 +3,9 @@
 Most requests share one stream to one node, as docs/developers/streaming.md describes. Three threads
 serve it: one sends, one receives, and one opens it and watches for a node that has gone silent.
 The few calls that a stream cannot carry are unary.
+
+New requests leave a silent node at once. Those that it has are sent again only when another stream has
+opened, which shows that the silence is not the network's.
 """
 
 import copy
@@ -17,6 +20,7 @@ from typing import Any
 import grpc
 
 from ._calls import Call
+from ._channels import Channel, Channels
 from ._errors import Closed, Error, OutcomeUnknown, Unavailable, from_code, from_problem, is_cut_short
 from .v1.stream_pb2 import StreamAnswer, StreamAnswers
 
@@ -28,12 +32,6 @@ RECONNECT_PAUSE = 0.05
 PROBES = 4
 # A read that a tenant may make too, and that a node cannot answer while it is cut off.
 PROBE_METHOD = "/tallydb.v1.Ledger/GetPeriods"
-CHANNEL_OPTIONS = [
-    ("grpc.initial_reconnect_backoff_ms", 100),
-    ("grpc.max_reconnect_backoff_ms", 1000),
-    ("grpc.keepalive_time_ms", 10_000),
-    ("grpc.max_receive_message_length", -1),
-]
 
 OnResult = Callable[[Any], object]
 """Takes the node's answer or an `Error`, on any thread. It must not block."""
@@ -43,7 +41,12 @@ OnResult = Callable[[Any], object]
 class _Stream:
     """One call of LedgerStream.Exchange."""
 
+    address: str
+    channel: Channel
+    rpc: Any = None
     is_open: bool = False
+    # It has been silent for too long, and takes no more requests.
+    is_left: bool = False
     ending: Error | None = None
     unanswered: OrderedDict[int, tuple[Call[Any], OnResult]] = field(default_factory=OrderedDict)
     # Since when the node has owed us its headers, or a useful answer to the awaited request.
@@ -69,12 +72,7 @@ class Connection:
         history: str | None,
     ) -> None:
         self._addresses = list(addresses)
-        self._channels = [
-            grpc.secure_channel(address, grpc.ssl_channel_credentials(ca), CHANNEL_OPTIONS)
-            if tls
-            else grpc.insecure_channel(address, CHANNEL_OPTIONS)
-            for address in addresses
-        ]
+        self._channels = Channels(self._addresses, ca, tls, silence_timeout / 2)
         self._headers: tuple[tuple[str, str], ...] = (("authorization", f"Bearer {token}"),) if token else ()
         self.history = history or None
         self._is_history_named = bool(history)
@@ -93,6 +91,10 @@ class Connection:
         self._stream_node = self._unary_node = random.randrange(len(addresses))
         self._waiting: OrderedDict[int, tuple[Call[Any], OnResult]] = OrderedDict()
         self._refusal: Error | None = None
+        self._left: _Stream | None = None
+        # The requests that were last taken from a silent node, and the silence that they are now allowed.
+        self._retried: set[int] = set()
+        self._retried_timeout = silence_timeout
         self._is_closed = False
         threading.Thread(target=self._keep_stream, name="tallydb-watchdog", daemon=True).start()
 
@@ -105,8 +107,7 @@ class Connection:
             self._is_closed = True
             self._fail_waiting(Closed("the client has been closed"))
             self._watchdog_wakeup.notify()
-        for channel in self._channels:
-            channel.close()
+        self._channels.close()
 
     def send(self, call: Call[Any], timeout: float, on_result: OnResult) -> None:
         """Has a request sent once."""
@@ -119,7 +120,7 @@ class Connection:
                 self._send_unary(call, timeout, on_result)
             else:
                 if not self._waiting:
-                    self._sender_wakeup.notify()
+                    self._sender_wakeup.notify_all()
                 self._waiting[call.tag] = (call, on_result)
 
     def withdraw(self, call: Call[Any]) -> Error:
@@ -141,6 +142,7 @@ class Connection:
 
     def _send_unary(self, call: Call[Any], timeout: float, on_result: OnResult) -> None:
         node, began = self._unary_node, time.monotonic()
+        channel = self._channels.borrow(node)
 
         def finish(rpc: Any) -> None:
             if rpc.code() == grpc.StatusCode.OK:
@@ -149,19 +151,21 @@ class Connection:
                 result = _from_status(rpc)
             call.spent_seconds += time.monotonic() - began
             if _says_not_now(result) and self._unary_node == node:
-                self._unary_node = (node + 1) % len(self._channels)
+                self._channels.replace(node)
+                self._unary_node = (node + 1) % len(self._addresses)
+            self._channels.give_back(channel)
             on_result(result)
 
         # Each try gets longer than the last, so that a slow answer gets through in the end.
         silence = self._silence_timeout + call.spent_seconds
         if call.work_seconds is not None:
             timeout = min(timeout, call.work_seconds + silence)
-        method: Any = self._channels[node].unary_unary(call.method)
+        method: Any = channel.calls.unary_unary(call.method)
         rpc = method.future(call.encoded, timeout=timeout, metadata=self._headers)
         rpc.add_done_callback(finish)
         if call.work_seconds is None:
             threading.Thread(
-                target=self._probe, args=(node, rpc, silence), name="tallydb-probe", daemon=True
+                target=self._probe, args=(channel, rpc, silence), name="tallydb-probe", daemon=True
             ).start()
 
     def _keep_to_history(self, headers: Any) -> Error | None:
@@ -180,7 +184,7 @@ class Connection:
                 return OutcomeUnknown("a node of another history has answered")
         return None
 
-    def _probe(self, node: int, rpc: Any, silence: float) -> None:
+    def _probe(self, channel: Channel, rpc: Any, silence: float) -> None:
         """Asks for small reads while `rpc` runs, and cancels it after `silence` with no useful answer."""
         is_done = threading.Event()
         rpc.add_done_callback(lambda _: is_done.set())
@@ -190,7 +194,7 @@ class Connection:
                 rpc.cancel()
                 return
             try:
-                method: Any = self._channels[node].unary_unary(PROBE_METHOD)
+                method: Any = channel.calls.unary_unary(PROBE_METHOD)
                 method(b"", timeout=left, metadata=self._headers)
             except grpc.RpcError as failure:
                 if _from_status(failure).is_transient:
@@ -209,43 +213,74 @@ class Connection:
         with self._lock:
             while not self._is_closed:
                 self._run_stream()
-                left, self._stream_node = self._stream_node, (self._stream_node + 1) % len(self._channels)
+                left, self._stream_node = self._stream_node, (self._stream_node + 1) % len(self._addresses)
+                self._channels.replace(left)
                 if self._unary_node == left:
                     self._unary_node = self._stream_node
                 self._watchdog_wakeup.wait(random.uniform(0, RECONNECT_PAUSE))
+            self._end_left()
 
     def _run_stream(self) -> None:
-        stream = _Stream()
-        exchange: Any = self._channels[self._stream_node].stream_stream(
+        """Opens a stream, and returns once it has ended or is left."""
+        stream = _Stream(self.address, self._channels.borrow(self._stream_node))
+        exchange: Any = stream.channel.calls.stream_stream(
             "/tallydb.v1.LedgerStream/Exchange", response_deserializer=StreamAnswers.FromString
         )
-        rpc = exchange(self._batches(stream), metadata=self._headers)
+        stream.rpc = exchange(self._batches(stream), metadata=self._headers)
         threading.Thread(
-            target=self._receive, args=(stream, rpc), name="tallydb-receive", daemon=True
+            target=self._receive, args=(stream, stream.rpc), name="tallydb-receive", daemon=True
         ).start()
 
-        while stream.ending is None and not self._is_closed:
-            silence = 0 if stream.silent_since is None else time.monotonic() - stream.silent_since
-            if silence >= self._silence_timeout:
-                break
-            self._watchdog_wakeup.wait(self._silence_timeout - silence)
-        ending = stream.ending = stream.ending or OutcomeUnknown(f"{self.address} has stopped answering")
-        self._sender_wakeup.notify_all()
-        rpc.cancel()
+        while stream.ending is None and not self._is_closed and (wait := self._time_left(stream)) > 0:
+            if left := self._left:
+                wait = min(wait, self._time_left(left)) if stream.is_open else wait
+                if left.ending or not left.unanswered or wait <= 0:
+                    self._end_left()
+            self._watchdog_wakeup.wait(max(0, min(wait, self._silence_timeout)))
 
-        while stream.unanswered:
-            _, (_, on_result) = stream.unanswered.popitem()
-            on_result(OutcomeUnknown(f"the stream ended: {ending.detail}"))
+        if stream.is_open and stream.ending is None:
+            self._end_left()
+            self._left, stream.is_left = stream, True
+            return
+        ending = self._end(stream)
         if not stream.is_open:
             self._refusal = Unavailable(ending.detail) if isinstance(ending, OutcomeUnknown) else ending
             if not ending.is_transient:
                 self._fail_waiting(ending)
+                self._end_left()
+
+    def _time_left(self, stream: _Stream) -> float:
+        timeout = self._retried_timeout if stream.awaited in self._retried else self._silence_timeout
+        return timeout if stream.silent_since is None else stream.silent_since + timeout - time.monotonic()
+
+    def _end_left(self) -> None:
+        left, self._left = self._left, None
+        if left is None:
+            return
+        if left.ending is None and left.unanswered:
+            # Each try gets longer than the last, so that a large message gets through a slow link in the end.
+            is_again = not self._retried.isdisjoint(left.unanswered)
+            self._retried_timeout = 2 * (self._retried_timeout if is_again else self._silence_timeout)
+            self._retried = set(left.unanswered)
+        self._end(left)
+
+    def _end(self, stream: _Stream) -> Error:
+        ending = stream.ending = stream.ending or OutcomeUnknown(f"{stream.address} has stopped answering")
+        self._sender_wakeup.notify_all()
+        stream.rpc.cancel()
+        self._channels.give_back(stream.channel)
+        while stream.unanswered:
+            _, (_, on_result) = stream.unanswered.popitem()
+            on_result(OutcomeUnknown(f"the stream ended: {ending.detail}"))
+        return ending
 
     def _batches(self, stream: _Stream) -> Iterator[bytes]:
         """Puts all that is waiting into each message. With no timer, a lone request leaves at once."""
         while True:
             with self._lock:
-                self._sender_wakeup.wait_for(lambda: stream.ending or (stream.is_open and self._waiting))
+                self._sender_wakeup.wait_for(
+                    lambda: stream.ending or (stream.is_open and not stream.is_left and self._waiting)
+                )
                 if stream.ending:
                     return
                 # Each request is a StreamRequests of its own, and protobuf merges messages laid end to end.
@@ -269,6 +304,7 @@ class Connection:
                         return
                     stream.is_open, stream.silent_since, self._refusal = True, None, None
                     self._sender_wakeup.notify_all()
+                    self._watchdog_wakeup.notify()
             for message in rpc:
                 with self._lock:
                     _hand_out(stream, message)

@@ -12,8 +12,10 @@ import io.grpc.Status;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -27,6 +29,9 @@ import tallydb.v1.TransferResult;
 /**
  * Carries single tries at requests to the cluster. Most share one stream to one node, as
  * docs/developers/streaming.md describes. The few calls that a stream cannot carry are unary.
+ *
+ * <p>New requests leave a silent node at once. Those that it has are sent again only when another
+ * stream has opened, which shows that the silence is not the network's.
  *
  * <p>One thread, the event loop, owns all the state, so there are no locks.
  */
@@ -69,6 +74,14 @@ final class Connection {
   private boolean isFlushDue;
   private boolean isClosed;
 
+  /** An earlier stream, which may yet answer. */
+  private Stream left;
+
+  /** The requests that were last taken from a silent node, and the silence that they are allowed. */
+  private Set<Long> retried = Set.of();
+
+  private long retriedNanos;
+
   /** Why the last stream did not open. */
   private TallyException refusal;
 
@@ -93,6 +106,7 @@ final class Connection {
         () -> {
           isClosed = true;
           if (stream != null) stream.end(closed());
+          if (left != null) left.end(closed());
           failWaiting(closed());
           nodes.close();
         });
@@ -134,13 +148,13 @@ final class Connection {
     long nanos = work == null ? timeoutNanos : Math.min(timeoutNanos, work.toNanos() + silence);
     loop.execute(
         () -> {
-          call.start(unaryNode, method, encoded, nanos);
+          int node = unaryNode;
+          call.start(nodes.borrow(node), method, encoded, nanos);
           // This runs on the loop, and so before the next try starts there.
           call.result.whenComplete(
               (answer, error) -> {
-                if (saysNotNow(answer, error) && unaryNode == call.node) {
-                  unaryNode = nodes.next(call.node);
-                }
+                if (saysNotNow(answer, error)) leaveAddress(node);
+                call.channel.giveBack();
               });
           if (work == null) new Prober(call, silence).start();
         });
@@ -191,6 +205,27 @@ final class Connection {
     stream.start();
   }
 
+  /** Has a stream opened to the next address. */
+  private void moveOn() {
+    stream = null;
+    leaveAddress(streamNode);
+    streamNode = nodes.next(streamNode);
+    long pause = ThreadLocalRandom.current().nextLong(RECONNECT_PAUSE_MILLIS);
+    loop.schedule(this::openStream, pause, MILLISECONDS);
+  }
+
+  /** Moves the unary calls on, if they go to this address. */
+  private void leaveAddress(int node) {
+    nodes.replace(node);
+    if (unaryNode == node) unaryNode = nodes.next(node);
+  }
+
+  private void endLeftIfDone() {
+    if (left == null) return;
+    boolean isSuperseded = stream != null && stream.isOpen;
+    if (left.unanswered.isEmpty() || left.isOverdue && isSuperseded) left.endSilent();
+  }
+
   /** The requests that are already on their way to the loop leave together. */
   private void flushSoon() {
     if (isFlushDue) return;
@@ -207,8 +242,13 @@ final class Connection {
   /** One call of LedgerStream.Exchange. */
   private final class Stream extends ClientCall.Listener<byte[]> {
     final Map<Long, Attempt> unanswered = new LinkedHashMap<>();
+    final String address = address();
+    final Nodes.Channel channel = nodes.borrow(streamNode);
     ClientCall<byte[], byte[]> rpc;
     boolean isOpen;
+
+    /** The watchdog has fired, and no useful answer has come since. */
+    boolean isOverdue;
 
     /** Whether the node's last message of answers had a useful one. */
     boolean isUseful = true;
@@ -221,9 +261,7 @@ final class Connection {
 
     void start() {
       var options = CallOptions.DEFAULT.withExecutor(loop);
-      rpc =
-          nodes.start(
-              streamNode, MethodType.BIDI_STREAMING, "LedgerStream/Exchange", options, this);
+      rpc = nodes.start(channel, MethodType.BIDI_STREAMING, "LedgerStream/Exchange", options, this);
       startWatchdog();
     }
 
@@ -238,6 +276,7 @@ final class Connection {
       isOpen = true;
       refusal = null;
       stopWatchdog();
+      endLeftIfDone();
       flushSoon();
     }
 
@@ -275,6 +314,7 @@ final class Connection {
         if (!unanswered.isEmpty()) startWatchdog();
       }
       rpc.request(1);
+      endLeftIfDone();
     }
 
     @Override
@@ -296,43 +336,64 @@ final class Connection {
     }
 
     void end(TallyException ending) {
-      if (stream != this) return;
-      stream = null;
+      if (left == this) left = null;
+      else if (stream == this) moveOn();
+      else return;
       stopWatchdog();
       rpc.cancel(ending.detail(), null);
+      channel.giveBack();
 
       var unknown =
           new TallyException(Code.OUTCOME_UNKNOWN, "the stream ended: " + ending.detail());
       unanswered.values().forEach(attempt -> attempt.result.completeExceptionally(unknown));
       unanswered.clear();
-      if (!isOpen) {
-        refusal = withoutDoubt(ending);
-        if (!ending.isTransient()) failWaiting(ending);
+      if (isOpen) return;
+      refusal = withoutDoubt(ending);
+      if (ending.isTransient()) return;
+      failWaiting(ending);
+      if (left != null) left.endSilent();
+    }
+
+    void endSilent() {
+      if (!unanswered.isEmpty()) {
+        // Each try gets longer than the last, so that a large message gets through a slow link.
+        boolean isAgain = !Collections.disjoint(retried, unanswered.keySet());
+        retriedNanos = 2 * (isAgain ? retriedNanos : silenceNanos);
+        retried = Set.copyOf(unanswered.keySet());
       }
-      if (unaryNode == streamNode) unaryNode = nodes.next(streamNode);
-      streamNode = nodes.next(streamNode);
-      long pause = ThreadLocalRandom.current().nextLong(RECONNECT_PAUSE_MILLIS);
-      loop.schedule(Connection.this::openStream, pause, MILLISECONDS);
+      end(new TallyException(Code.UNAVAILABLE, address + " has stopped answering"));
+    }
+
+    private void expire() {
+      isOverdue = true;
+      if (!isOpen) {
+        endSilent();
+      } else if (stream == this) {
+        if (left != null) left.endSilent();
+        left = this;
+        moveOn();
+      }
+      endLeftIfDone();
     }
 
     private void startWatchdog() {
       if (watchdog != null) return;
       if (!unanswered.isEmpty()) awaited = unanswered.keySet().iterator().next();
-      Runnable leave =
-          () -> end(new TallyException(Code.UNAVAILABLE, address() + " has stopped answering"));
-      watchdog = loop.schedule(leave, silenceNanos, NANOSECONDS);
+      long nanos = isOpen && retried.contains(awaited) ? retriedNanos : silenceNanos;
+      watchdog = loop.schedule(this::expire, nanos, NANOSECONDS);
     }
 
     private void stopWatchdog() {
       if (watchdog != null) watchdog.cancel(false);
       watchdog = null;
+      isOverdue = false;
     }
   }
 
   private final class UnaryCall<T> extends ClientCall.Listener<byte[]> {
     final CompletableFuture<T> result = new CompletableFuture<>();
     final Function<byte[], T> parse;
-    int node;
+    Nodes.Channel channel;
     ClientCall<byte[], byte[]> rpc;
     Metadata headers;
     T answer;
@@ -341,15 +402,15 @@ final class Connection {
       this.parse = parse;
     }
 
-    void start(int node, String method, byte[] encoded, long timeoutNanos) {
+    void start(Nodes.Channel channel, String method, byte[] encoded, long timeoutNanos) {
+      this.channel = channel;
       if (isClosed) {
         result.completeExceptionally(closed());
         return;
       }
-      this.node = node;
       var options =
           CallOptions.DEFAULT.withExecutor(loop).withDeadlineAfter(timeoutNanos, NANOSECONDS);
-      rpc = nodes.start(node, MethodType.UNARY, method, options, this);
+      rpc = nodes.start(channel, MethodType.UNARY, method, options, this);
       rpc.sendMessage(encoded);
       rpc.halfClose();
     }
@@ -409,7 +470,7 @@ final class Connection {
 
     private void ask() {
       var probe = new UnaryCall<byte[]>(Function.identity());
-      probe.start(call.node, PROBE_METHOD, new byte[0], silence);
+      probe.start(call.channel, PROBE_METHOD, new byte[0], silence);
       probe.result.whenComplete((answer, error) -> goOn(!saysNotNow(answer, error)));
     }
   }

@@ -18,10 +18,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import tallydb.client.TallyException.Code;
 
-/** A gRPC channel to each node. Its calls carry messages that are already encoded. */
+/**
+ * A gRPC channel to each address. Its calls carry messages that are already encoded. One that has
+ * failed its callers is replaced, since a load balancer may then lead to another node.
+ */
 final class Nodes {
   private static final MethodDescriptor.Marshaller<byte[]> AS_IS =
       new MethodDescriptor.Marshaller<>() {
@@ -40,8 +45,29 @@ final class Nodes {
         }
       };
 
+  /** The way to one address. Only the event loop uses it. */
+  final class Channel {
+    private final ManagedChannel grpc;
+    private final long made = System.nanoTime();
+
+    /** Its calls, and one more until it is replaced. */
+    private int users = 1;
+
+    private Channel(int node) {
+      var builder = Grpc.newChannelBuilder(address(node), credentials).disableRetry();
+      grpc = builder.keepAliveTime(10, SECONDS).maxInboundMessageSize(Integer.MAX_VALUE).build();
+      open.add(this);
+    }
+
+    void giveBack() {
+      if (--users == 0 && open.remove(this)) grpc.shutdownNow();
+    }
+  }
+
   private final Config config;
-  private final List<ManagedChannel> channels = new ArrayList<>();
+  private final ChannelCredentials credentials;
+  private final List<Channel> channels = new ArrayList<>();
+  private final Set<Channel> open = new HashSet<>();
 
   /** The first history that a node has named, or as much of its id as is known. */
   private volatile String seenHistory;
@@ -52,12 +78,22 @@ final class Nodes {
       throw new IllegalArgumentException("a token is sent only over TLS");
     }
     this.config = config;
-    var credentials = credentials(config);
-    for (String address : config.addresses()) {
-      var builder = Grpc.newChannelBuilder(address, credentials).disableRetry();
-      channels.add(
-          builder.keepAliveTime(10, SECONDS).maxInboundMessageSize(Integer.MAX_VALUE).build());
-    }
+    credentials = credentials(config);
+    for (int node = 0; node < config.addresses().size(); node++) channels.add(new Channel(node));
+  }
+
+  Channel borrow(int node) {
+    channels.get(node).users++;
+    return channels.get(node);
+  }
+
+  /** Has later calls connect anew, unless the channel is too young for that to be worth it. */
+  void replace(int node) {
+    var old = channels.get(node);
+    boolean isYoung = System.nanoTime() - old.made < config.silenceTimeout().toNanos() / 2;
+    if (isYoung || !open.contains(old)) return;
+    channels.set(node, new Channel(node));
+    old.giveBack();
   }
 
   String address(int node) {
@@ -94,17 +130,18 @@ final class Nodes {
   }
 
   void close() {
-    channels.forEach(ManagedChannel::shutdownNow);
+    open.forEach(channel -> channel.grpc.shutdownNow());
+    open.clear();
   }
 
   /** Starts a call, and asks for its first answer. */
   ClientCall<byte[], byte[]> start(
-      int node,
+      Channel way,
       MethodDescriptor.MethodType type,
       String name,
       CallOptions options,
       ClientCall.Listener<byte[]> listener) {
-    var channel = channels.get(node);
+    var channel = way.grpc;
     // Left alone, gRPC would wait up to two minutes before it dials a node that was down.
     if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE)
       channel.resetConnectBackoff();
