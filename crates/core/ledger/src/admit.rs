@@ -11,7 +11,7 @@ use crate::{
     Transfer, TransferId, actions, batch,
     imported::{self, Origin},
     keys,
-    memo::TransferMemo,
+    memo::{MAX_MEMO_BYTES, TransferMemo},
     metadata, named_cursor, parse_row_value,
     write::Write,
 };
@@ -48,6 +48,16 @@ pub fn admit(request: &Request) -> Result<(), Invalid> {
         | Request::Report(_)
         | Request::VerifyFile(_) => Err(nodes_only()),
     }
+}
+
+/// Refuses a commit with a memo that is too long to be any write's. Call this before anything reads a client's
+/// memos, whose lists can take twenty times their bytes.
+#[inline]
+pub fn admit_memos(request: &Request) -> Result<(), Invalid> {
+    let Request::Data(DataRequest::Commit(transaction)) = request else { return Ok(()) };
+    let claimed = transaction.ops.iter().filter_map(|op| op.action.claimed_memo());
+    let are_short = claimed.chain([&transaction.memo]).all(|memo| memo.len() <= MAX_MEMO_BYTES);
+    require(are_short, "memo", "is too long")
 }
 
 fn admit_data(request: &DataRequest) -> Result<(), Invalid> {
@@ -180,14 +190,13 @@ fn admit_transfer(transaction: &Transaction, memo: TransferMemo) -> Result<(), I
 /// Validates any write. Whether it quotes its hold or its account correctly is left to its [`Premise`](crate::Premise).
 fn admit_other(transaction: &Transaction) -> Result<(), Invalid> {
     let write = Write::of(&transaction.id, &transaction.memo)?;
+    write.check_whole()?;
     match &write {
         Write::Transfer(transfer) => transfer.check_sent()?,
         Write::Hold(hold) => hold.transfer().check_sent()?,
-        Write::Ending(ending) => ending.hold().transfer().check_whole()?,
-        Write::Adjustment(adjustment) => adjustment.before().hold().transfer().check_whole()?,
         Write::Amendment(amendment) => metadata::check(amendment.new_metadata())?,
         Write::Opening { opening, .. } => metadata::check(&opening.metadata)?,
-        Write::Period(_) | Write::Pointer(_) => {}
+        Write::Ending(_) | Write::Adjustment(_) | Write::Period(_) | Write::Pointer(_) => {}
         Write::Claimed => return Err(nodes_only()),
     }
     require(write.transaction().as_ref() == Some(transaction), "ops", "are not what the memo says")

@@ -27,12 +27,9 @@ pub use crate::memo::ImportedLife;
 use crate::{
     AccountId, Adjustment, Amendment, Error, HoldEnding, Invalid, Placed, Transfer, batch,
     keys::{self, Step},
-    memo::{self, Memo},
+    memo::{self, MAX_MEMO_BYTES, Memo},
     write::Write,
 };
-
-/// More than the memo of any request.
-const MAX_MEMO_BYTES: usize = 384 << 10;
 
 /// The outcome of a request that was declined, or that found nothing to change.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,6 +63,7 @@ impl Decline {
         let (mut batched, mut claims) = (Vec::new(), Vec::new());
         for (key, memo) in own {
             let write = Write::of(key, memo)?;
+            write.check_whole()?;
             let ops = write.ops();
             batched.extend(write.into_batched());
             claims.extend(

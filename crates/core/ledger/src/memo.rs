@@ -28,6 +28,9 @@ use crate::{AccountId, Day, Invalid};
 /// transaction that held the transfer.
 pub const END_OF_METADATA: u8 = 0xfe;
 
+/// More than the memo of any request.
+pub(crate) const MAX_MEMO_BYTES: usize = 384 << 10;
+
 const IS_SPECIAL: u8 = 0;
 
 /// What a memo says.

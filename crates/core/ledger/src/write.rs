@@ -58,8 +58,24 @@ impl Write {
         })
     }
 
-    /// The transaction that it stands for. A claimed pointer has none of its own.
+    /// Checks that it is no [excerpt](crate::excerpt), whose legs nothing has checked.
+    pub fn check_whole(&self) -> Result<(), Invalid> {
+        match self {
+            Self::Transfer(transfer) => transfer.check_whole(),
+            Self::Hold(hold) => hold.transfer().check_whole(),
+            Self::Ending(ending) => ending.hold().transfer().check_whole(),
+            Self::Adjustment(adjustment) => adjustment.before().hold().transfer().check_whole(),
+            Self::Amendment(_)
+            | Self::Opening { .. }
+            | Self::Period(_)
+            | Self::Pointer(_)
+            | Self::Claimed => Ok(()),
+        }
+    }
+
+    /// The transaction that it stands for. A claimed pointer has none of its own, and nor has an excerpt.
     pub fn transaction(&self) -> Option<Transaction> {
+        self.check_whole().ok()?;
         Some(match self {
             Self::Transfer(transfer) => transfer.transaction(),
             Self::Hold(hold) => hold.transaction(),

@@ -25,6 +25,10 @@ pub const MAX_REQUEST_BYTES: usize = (7 << 20) - MAX_HEADER_BYTES;
 pub const MAX_CALLS_BYTES: usize = MAX_BATCH_BYTES + MAX_REQUEST_BYTES + MAX_HEADER_BYTES;
 /// The most operations in a transaction, or items in any other list of a client's, that a node decodes.
 pub const MAX_LIST_ITEMS: usize = 1 << 16;
+/// The most fields that a node decodes of one call of a client's. The largest batch has under a quarter of that.
+pub const MAX_FIELDS: usize = 1 << 19;
+/// The most levels of a type that contains itself. No release makes more than two.
+pub const MAX_DEPTH: usize = 1000;
 /// A session's calls or replies are sent in batches of this size. A larger item goes alone.
 pub const MAX_BATCH_BYTES: usize = 1 << 20;
 /// The largest reply. No page or record comes near it.

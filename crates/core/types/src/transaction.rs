@@ -164,7 +164,7 @@ pub enum Refusal {
     Changed,
     /// The steps of an [`Action::AddEach`], `SpendEach`, `InTurn` or [`Expect::Steps`] could be done up to this one,
     /// which could not, for this reason.
-    AtStep(u32, Box<Refusal>),
+    AtStep(u32, #[serde(deserialize_with = "crate::wire::nested")] Box<Refusal>),
     /// It would break one of the row's [limits](crate::Limits).
     OverLimit,
 }

@@ -3,16 +3,14 @@
 //! It is [postcard], which is positional: names are not encoded, so renaming a field or a variant
 //! is harmless, but reordering them makes a new [format](crate::Formats).
 
+mod bounded;
 mod usual;
 
-use std::{fmt, marker::PhantomData};
-
 use postcard::ser_flavors::{Flavor, Size};
-use serde::{
-    Deserialize, Deserializer, Serialize,
-    de::{self, DeserializeOwned},
-};
+use serde::{Serialize, de::DeserializeOwned};
 
+pub use self::bounded::take_from_client;
+pub(crate) use self::bounded::{bounded_list, nested};
 pub(crate) use self::usual::{
     COMMIT, append_end_of_call, append_id, append_request, append_success, take_usual_success,
 };
@@ -31,6 +29,9 @@ pub enum Malformed {
     /// They hold a packed id that does not unpack.
     #[error("malformed id")]
     Id,
+    /// A client has sent more than any valid call has.
+    #[error("a call may have at most {} fields", crate::limits::MAX_FIELDS)]
+    TooManyFields,
 }
 
 /// What a node says as it stops, if a log entry, a row or a snapshot does not decode.
@@ -125,35 +126,6 @@ pub fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Malformed> {
     let (value, rest) = postcard::take_from_bytes(bytes)?;
     *bytes = rest;
     Ok(value)
-}
-
-/// Decodes a list that an untrusted client sends, and whose items take far more memory than bytes.
-/// The limit is several times what any valid transaction has.
-pub(crate) fn bounded_list<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
-    deserializer: D,
-) -> Result<Vec<T>, D::Error> {
-    use crate::limits::MAX_LIST_ITEMS;
-    struct List<T>(PhantomData<T>);
-
-    impl<'de, T: Deserialize<'de>> de::Visitor<'de> for List<T> {
-        type Value = Vec<T>;
-
-        fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-            write!(formatter, "at most {MAX_LIST_ITEMS} items")
-        }
-
-        fn visit_seq<A: de::SeqAccess<'de>>(self, mut items: A) -> Result<Vec<T>, A::Error> {
-            let mut list = Vec::with_capacity(items.size_hint().unwrap_or(0).min(MAX_LIST_ITEMS));
-            while let Some(item) = items.next_element()? {
-                if list.len() == MAX_LIST_ITEMS {
-                    return Err(de::Error::invalid_length(MAX_LIST_ITEMS + 1, &self));
-                }
-                list.push(item);
-            }
-            Ok(list)
-        }
-    }
-    deserializer.deserialize_seq(List(PhantomData))
 }
 
 /// For `#[serde(with)]` on a `Vec<u8>`, which is then copied whole, and not byte by byte.

@@ -52,6 +52,8 @@ mod copying;
 mod cuts;
 mod error;
 mod fence;
+#[cfg(test)]
+mod fuzz;
 mod host;
 mod layer;
 mod loader;

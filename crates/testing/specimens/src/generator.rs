@@ -14,14 +14,17 @@ use serde::de::{
     value::{Error, U32Deserializer},
 };
 
-/// Values of `T` that between them have every variant of every enum in it, and the names of those variants.
-pub fn values<T: DeserializeOwned>() -> (Vec<T>, BTreeSet<String>) {
+/// Values of `T` that between them have every variant of every enum in it, the names of those variants,
+/// and the branches through which a type contains itself.
+pub fn values<T: DeserializeOwned>() -> (Vec<T>, BTreeSet<String>, Vec<String>) {
     let (mut generator, mut values) = (Generator::default(), Vec::new());
     while generator.leads_somewhere_new(ROOT, &mut BTreeSet::new()) {
         let value = generator.enter(ROOT.into(), |generator| T::deserialize(generator));
         values.push(value.unwrap_or_else(|error| panic!("{}: {error}", type_name::<T>())));
     }
-    (values, generator.variants)
+    let is_nested = |it: &&String| generator.leads_to(it, it, &mut BTreeSet::new());
+    let nested = generator.entered.keys().filter(is_nested).cloned().collect();
+    (values, generator.variants, nested)
 }
 
 const ROOT: &str = "";
@@ -44,6 +47,11 @@ impl Generator {
     fn leads_somewhere_new<'a>(&'a self, branch: &'a str, seen: &mut BTreeSet<&'a str>) -> bool {
         let Some(next) = self.entered.get(branch) else { return true };
         seen.insert(branch) && next.iter().any(|next| self.leads_somewhere_new(next, seen))
+    }
+
+    fn leads_to<'a>(&'a self, from: &'a str, to: &str, seen: &mut BTreeSet<&'a str>) -> bool {
+        let mut next = self.entered.get(from).into_iter().flatten();
+        seen.insert(from) && next.any(|next| next == to || self.leads_to(next, to, seen))
     }
 
     /// The first of `branches` that is worth entering.

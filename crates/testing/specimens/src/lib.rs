@@ -12,16 +12,25 @@
 //! ```
 //!
 //! The names of the type's variants are pinned too, so that the simulator can tell a later format's from them.
+//! Each test also decodes [`mutants`] of its specimens, and checks that no type contains itself without a bound.
 //! With `REFRESH_SPECIMENS` set, the files of formats that are still unreleased are written anew.
 //!
 //! Left out: what is encoded by hand, such as pages, locks and memos. The fixtures hold those.
 
 mod generator;
+mod mutants;
 
 use std::{env, fs, path::PathBuf};
 
 use serde::{Serialize, de::DeserializeOwned};
 use tally_types::{FORMATS, wire};
+
+pub use self::mutants::mutants;
+
+/// How many damaged forms of each specimen are decoded.
+const MUTANTS: usize = 500;
+/// The variants through which a type may contain itself. The decoder of each bounds its depth.
+const NESTED: [&str; 1] = ["Refusal::AtStep"];
 
 /// The format of the last release, whose specimens are never refreshed.
 const RELEASED: u8 = 13;
@@ -68,14 +77,28 @@ where
     newly_stored::<T>(name);
 }
 
+/// Values that between them have every variant of every enum in `T`.
+pub fn values<T: DeserializeOwned>() -> Vec<T> {
+    generator::values().0
+}
+
 fn compare_newest(kind: &str, name: &str, text: &str) {
     let file = path(&format!("{kind}-{}", FORMATS.newest), name);
     compare(file, text, FORMATS.newest > RELEASED);
 }
 
-/// Pins the type's variants, if it has any, and returns its specimens.
+/// Pins the type's variants, if it has any, fuzzes its decoder, and returns its specimens.
 fn specimens<T: Serialize + DeserializeOwned>(name: &str) -> String {
-    let (values, variants) = generator::values::<T>();
+    let (values, variants, nested) = generator::values::<T>();
+    for branch in nested {
+        assert!(NESTED.contains(&&*branch), "deep nesting of {branch} could overflow a stack");
+    }
+    for value in &values {
+        for mutant in mutants(&wire::encode(value)).take(MUTANTS) {
+            // Either answer is right, but no panic is.
+            drop(wire::decode::<T>(&mutant));
+        }
+    }
     if !variants.is_empty() {
         compare_newest(
             "variants",

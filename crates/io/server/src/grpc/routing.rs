@@ -142,6 +142,9 @@ struct SessionGuard {
 
 impl SessionGuard {
     fn permit(&self, request: &tally_types::Request) -> Result<(), Rejection> {
+        let invalid = |invalid: tally_ledger::Invalid| Rejection::Invalid(invalid.to_string());
+        // All that follows reads memos.
+        tally_ledger::admit_memos(request).map_err(invalid)?;
         let need = rules::of_request(request);
         if !self.caller.role.may(need) || self.caller.access(request) == Access::Forbidden {
             if may_log_refusal() {
@@ -149,8 +152,7 @@ impl SessionGuard {
             }
             return Err(Rejection::Denied(Denial::Forbidden));
         }
-        tally_ledger::user_keys::admit(request)
-            .map_err(|invalid| Rejection::Invalid(invalid.to_string()))?;
+        tally_ledger::user_keys::admit(request).map_err(invalid)?;
         if !self.caller.role.may(Permission::Write)
             && named_cursor::is_write(request)
             && self.caller.name.as_ref().is_some_and(|it| !self.saves.allows(it, Instant::now()))
@@ -266,8 +268,7 @@ fn admit(
     Ok((admitted, refused))
 }
 
-/// Decodes one call. A large one is decoded only if it is of a kind whose lists are bounded, or which
-/// only an admin has sent.
+/// Decodes one call. It may be large only if it is a commit, or an admin's step of a restore.
 fn take_call(bytes: &mut &[u8], caller: &Caller) -> Result<Call, wire::Malformed> {
     /// The numbers of the variants on the wire, which a test of `Request` pins.
     const COMMIT: [u8; 2] = [0, 0];
@@ -277,7 +278,7 @@ fn take_call(bytes: &mut &[u8], caller: &Caller) -> Result<Call, wire::Malformed
     });
     let limit = if may_be_large { bytes.len() } else { bytes.len().min(MAX_SMALL_CALL_BYTES) };
     let mut front = &bytes[..limit];
-    let call = wire::take(&mut front)?;
+    let call = wire::take_from_client(&mut front)?;
     *bytes = &bytes[limit - front.len()..];
     Ok(call)
 }
