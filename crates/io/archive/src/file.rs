@@ -11,6 +11,7 @@ use parquet::file::{
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tally_storage::{ArchiveFile, Change, Changes, Digest, Slice};
+use tally_system::panics::contain;
 use tally_types::{Position, Span, wire};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -143,6 +144,10 @@ impl Footer {
 
     /// As [`Self::decode`], with no check.
     pub fn parse(bytes: &[u8]) -> Result<Self> {
+        contain(|| Self::parse_metadata(bytes)).ok_or(SENSELESS)?
+    }
+
+    fn parse_metadata(bytes: &[u8]) -> Result<Self> {
         let metadata = ParquetMetaDataReader::decode_metadata(&bytes[..bytes.len() - FOOTER_SIZE])?;
         let listed = value::<Vec<Group>>(&metadata, GROUPS).ok_or(UNKNOWN_FORMAT)?;
         let describe = |(number, group): (usize, &Group)| {
@@ -218,7 +223,8 @@ fn read_group(file: &Bytes, footer: &Footer, group: usize) -> Result<(Vec<Change
     let (range, ..) = &footer.groups[group];
     let bytes = file.get(range.start as usize..range.end as usize).ok_or(SENSELESS)?;
     let group = footer.group(group, file.slice_ref(bytes))?;
-    Ok((group.changes()?, group.is_in(HISTORY)?))
+    // Nothing has checked the footer, and Parquet's decoders panic if it puts a column in the wrong place.
+    contain(|| Ok((group.changes()?, group.is_in(HISTORY)?))).ok_or(SENSELESS)?
 }
 
 /// All the history in a file, for a reader that has no digest, and so must check the result itself.

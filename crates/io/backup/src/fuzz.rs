@@ -58,6 +58,7 @@ fn items_of(part: &Part, file: Vec<u8>) -> Vec<Item> {
     items.into_iter().flatten().map_while(Result::ok).collect()
 }
 
+/// Bug 1064 among others.
 #[test]
 fn no_file_of_a_backup_panics_its_reader() {
     for fixture in ["9/backups", "13/backups", "13/archived-backup"] {
@@ -67,7 +68,7 @@ fn no_file_of_a_backup_panics_its_reader() {
         }
         let mut read = 0;
         for (part, file) in parts {
-            read += mutants(&file).take(300).map(|it| items_of(&part, it).len()).sum::<usize>();
+            read += mutants(&file).take(3000).map(|it| items_of(&part, it).len()).sum::<usize>();
             // Damage to a compressed file seldom gets as far as its items.
             let plain = part
                 .archived

@@ -45,9 +45,12 @@ pub fn restart() -> ! {
     exit(1)
 }
 
-/// Makes a panic on any thread end the process, whether or not its report is read.
+/// Makes a panic that is not contained, on any thread, end the process, whether or not its report is read.
 pub fn end_on_panic() {
     panic::set_hook(Box::new(|info| {
+        if tally_system::panics::is_contained() {
+            return;
+        }
         let (thread, backtrace) = (thread::current(), Backtrace::capture());
         let mut report = format!("thread '{}' {info}\n", thread.name().unwrap_or("<unnamed>"));
         if backtrace.status() == BacktraceStatus::Captured {

@@ -5,6 +5,7 @@
 //! - [`address`] checks the form of an address before it is needed.
 //! - [`open_files`] divides the limit on open files, so that clients cannot take the store's.
 //! - [`cgroup`] tells how much memory the process may take before the kernel ends it.
+//! - [`panics`] contains those of a library that is given a damaged file.
 //! - [`reserve`] holds some of the disk, since another program may fill it.
 //!
 //! Left out: the store's files and clocks, which have crates of their own.
@@ -12,6 +13,7 @@
 pub mod address;
 pub mod cgroup;
 pub mod open_files;
+pub mod panics;
 pub mod reserve;
 pub mod resolver;
 pub mod stderr;
