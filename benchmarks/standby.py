@@ -14,6 +14,7 @@ It prints one line of JSON.
 import argparse
 import json
 import os
+import re
 import signal
 import statistics
 import subprocess
@@ -29,6 +30,14 @@ from typing import Any
 from backup import Cluster, lab
 
 ACCOUNTS = 100_000
+
+
+def offered_moment(standby: Cluster) -> str:
+    """With no final backup a promotion refuses, and names the newest moment that it can open."""
+    said = subprocess.run(
+        [standby.binary, "restore", "--promote", *standby.flags], check=False, capture_output=True, text=True
+    ).stderr
+    return (re.search(r"give --at (\d+)", said) or sys.exit(said))[1]
 
 
 @contextmanager
@@ -78,7 +87,7 @@ def measure(args: argparse.Namespace, source: Cluster, standby: Cluster, place: 
             figures |= {name: reports[-1][name] for name in ["committed", "failed", "verified"]}
             figures["fence_seconds"] = source.timed("backup", "--final", "--to", str(place))["seconds"]
         began = time.monotonic()
-        promoted = standby.ask("restore", "--promote")
+        promoted = standby.ask("restore", "--promote", *(["--at", offered_moment(standby)] if args.disaster else []))
         standby.ask("balance", 1)
         figures["promotion_seconds"] = round(time.monotonic() - began, 2)
 

@@ -17,7 +17,7 @@ A restore passes over an empty backup whose books are not those of the newest ba
 
 ## Test
 
-`no_empty_backup_of_another_cluster_hides_the_books`, in `crates/io/backup/src/chain.rs`, and `a_backup_fails_if_other_books_take_its_place_meanwhile`, in `crates/tallydb/tests/ports/backup/histories.rs`. Both fail without the fix.
+`no_empty_backup_of_another_cluster_hides_the_books`, in `crates/io/backup/src/catalog/tests.rs`, and `a_backup_fails_if_other_books_take_its_place_meanwhile`, in `crates/tallydb/tests/ports/backup/histories.rs`. Both fail without the fix.
 
 ## Cost
 

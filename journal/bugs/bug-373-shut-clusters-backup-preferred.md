@@ -16,7 +16,7 @@ Beyond its cut, that backup is taken only if no later one is without a gap at th
 
 ## Test
 
-`a_shut_clusters_backup_is_the_last_choice_after_its_cut`, in `crates/io/backup/src/chain.rs`, which fails without the fix.
+`a_shut_clusters_backup_is_the_last_choice_after_its_cut`, in `crates/io/backup/src/catalog/tests.rs`, which fails without the fix.
 
 ## Cost
 

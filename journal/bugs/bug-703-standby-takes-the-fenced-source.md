@@ -1,6 +1,6 @@
 # Bug 703: a standby takes a fenced source's backup over its successor's
 
-Found by: a tester (a model), on real processes, in an attempt to break the fix of [bug 702](bug-702-fenced-source-hides-its-successor.md). It is open.
+Found by: a tester (a model), on real processes, in an attempt to break the fix of [bug 702](bug-702-fenced-source-hides-its-successor.md).
 
 ## How it shows
 
@@ -11,18 +11,18 @@ That happened once with the successor's backup paused, and in all three runs of 
 
 ## Cause
 
-The follower's first way, `Catalog::last_complete`, fails with `HiddenSuccessor`. But `catch_up` goes on to its next way after any error, and `Catalog::newest_chain` does not make that check.
-The promotion makes it, but lists only the backups from the moment that the standby has checked. The successor's is older than that.
+Four functions chose a backup, each by the clock and each with its own exceptions. The follower's first way failed as it should, but it went on to its next after any error, and that made no such check.
+The promotion made it, but listed only the backups from the moment that the standby had checked. The successor's was older than that.
 
-## Until it is fixed
+## Fix
 
-Never back a fenced cluster up to a place that its successor uses.
+One function chooses the backup that contains all others, which here is the successor's. The follower falls back only after a damaged file, and only within that history.
+A standby may have loaded the source's backup before the successor's was finished, so a promotion reads every manifest, and then refuses. [The design](../choosing-a-backup.md) has the rest.
 
-## The best fix
+## Cost
 
-It has not been built. The follower should try another way only after a damaged or missing file, and end on `HiddenSuccessor`.
-The check should also list the backups below a final one for itself, whatever the catalog's floor. A standby may have loaded the source's backup before the successor's was finished, and only the promotion can then notice.
+A backup, a restore and a promotion read every manifest in the place.
 
 ## Test
 
-`tests/faults/backups/follower_takes_the_fenced_source.py`, which is expected to fail.
+`tests/faults/backups/follower_takes_the_fenced_source.py`, `no_standby_takes_a_fenced_source_over_its_successor` in `crates/tallydb/tests/ports/backup/standby.rs`, and `a_successor_is_chosen_over_a_later_backup_of_its_fenced_source` in `crates/io/backup/src/catalog/tests.rs`.

@@ -1,6 +1,7 @@
 """A backup, a follower and a restore each meet every fault, the first two under load: the command is killed, nodes are
-killed and paused, ranges split, merge and move, and the store answers 503. Both commands must resume, and the restored
-books must have exactly the transfers up to the last moment that was saved, which is after all that were acknowledged.
+killed and paused, ranges split, merge and move, and the store answers 503. Both commands must resume, and the
+restored books must have exactly the transfers up to the last moment that was saved, which is after all that were
+acknowledged.
 
 With `--no-deletes` the store also has Object Lock, and deletes nothing.
 """
@@ -19,6 +20,7 @@ from typing import Any
 
 from lab import BINARY, Lab, broken, holds, transfer, undecided, until
 from object_store import Store
+from steps import offered
 
 PLACE = "s3://books/backups"
 SIZE = ["--nodes", "6", "--memory-mib", "256"]
@@ -145,13 +147,21 @@ def restore(target: Lab, store: Store) -> Any:
     def loaded_parts() -> int:
         return store.counts["downloads"] - len(store.names(r"\.part$"))
 
+    words = ["restore", "--from", PLACE]
+    # The follower was killed, and a layer that it had under way looks like one that has lost its manifest.
+    newest = store.names("manifest.json$")[-1].rsplit("/", 1)[0]
+    later = {name.rsplit("/", 1)[0] for name in store.names("backups/")} - {
+        name.rsplit("/", 1)[0] for name in store.names("/abandoned$")
+    }
+    if max(later) > newest:
+        words += "--at", offered(target.cli(*words))
     store.counts["downloads"], store.download_seconds = 0, 0.3
-    with running(target, "restore", "--from", PLACE) as command:
+    with running(target, *words) as command:
         if not until(lambda: loaded_parts() > len(store.names(r"\.part$")) / 3, 200) or command.poll() is not None:
             undecided("the restore was not interrupted while it loaded")
     if target.call("/v1/accounts/1")[0] == 200:
         broken("a cluster that is half restored serves")
-    with running(target, "restore", "--from", PLACE) as command:
+    with running(target, *words) as command:
         store.counts["downloads"] = 0
         until(lambda: loaded_parts() > 0, 100)
         upset(target, store)

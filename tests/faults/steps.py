@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import subprocess
 import sys
 from collections.abc import Iterable, Iterator
@@ -44,6 +45,14 @@ def must(lab: Lab, verb: str, *words: object) -> None:
     """A command of the set-up, which has to work."""
     if (done := lab.cli(verb, *words)).returncode:
         undecided(f"{verb}: {done.stderr[-300:]}")
+
+
+def offered(refusal: subprocess.CompletedProcess[str]) -> str:
+    """The moment that a restore or a promotion has named, in refusing to open books that may lack something."""
+    found = re.search(r"give --at (\d+)", refusal.stderr)
+    if refusal.returncode != 3 or not found:
+        broken(f"it named no moment, and ended with {refusal.returncode}: {refusal.stderr[-400:]}")
+    return found[1]
 
 
 def unary(link: Connection, method: str, request: bytes) -> bytes | None:

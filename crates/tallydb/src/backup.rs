@@ -19,6 +19,7 @@ use crate::{
     exit::{No, PartlyDone, Unfinished},
     output::{self, Output},
     remote::Verb,
+    send_again,
 };
 
 const REPORT_EVERY: Duration = Duration::from_secs(2);
@@ -108,7 +109,7 @@ async fn call_off(client: &Client, output: Output) -> anyhow::Result<()> {
     output.print(text, json!({ "called_off": had_fence }))
 }
 
-/// Returns after a final backup, or on SIGTERM or SIGINT. A restore passes over the layer that was then under way.
+/// Returns after a final backup, or on SIGTERM or SIGINT. It marks the layer that was then under way as failed.
 async fn follow(
     client: &Client,
     repository: &Repository,
@@ -118,7 +119,9 @@ async fn follow(
 ) -> anyhow::Result<()> {
     // Backups go on even if nobody reads of them.
     let saved = |summary| drop(report("Saved", summary, output));
-    until_stopped(tally_backup::follow(client, repository, every, lines, saved)).await
+    let ended = until_stopped(tally_backup::follow(client, repository, every, lines, saved)).await;
+    repository.abandon_dropped().await;
+    ended
 }
 
 /// Awaits `work`, or else SIGTERM or SIGINT.
@@ -134,6 +137,8 @@ pub async fn until_stopped(work: impl Future<Output = Result<(), Error>>) -> any
 pub fn report(verb: &str, summary: Summary, output: Output) -> anyhow::Result<()> {
     let Summary {
         timestamp,
+        loaded_through,
+        lacks_after,
         backup,
         has_keys,
         is_final,
@@ -154,17 +159,26 @@ pub fn report(verb: &str, summary: Summary, output: Output) -> anyhow::Result<()
     if resumed_items > 0 {
         text += &format!(" An earlier try had done {resumed_items} of them.");
     }
-    if timestamp < backup {
-        text += &format!(" All after {timestamp} ({}) was left out.", output::time(timestamp));
+    if timestamp < loaded_through {
+        let cut = output::time(timestamp);
+        text +=
+            &format!(" It may lack any transaction after its cluster's cut, {timestamp} ({cut}).");
+    }
+    if loaded_through < backup {
+        let time = output::time(loaded_through);
+        text += &format!(" All after {loaded_through} ({time}) was left out.");
     }
     if !has_keys {
-        text += " So were all of users' own keys.";
+        text += " All of users' own keys were left out.";
     }
     if is_final {
         text += " It is final: its cluster is fenced for good, and has committed nothing else.";
     }
+    if let Some(after) = lacks_after {
+        text += &format!("\n{}", send_again::after_restore(after));
+    }
     let json = json!({
-        "final": is_final,
+        "final": is_final, "send_again_after": lacks_after.map(|it| it.to_string()),
         "timestamp": timestamp.to_string(), "backup": backup.to_string(), "has_keys": has_keys,
         "base": base.map(|base| base.to_string()), "items": items, "bytes": bytes,
         "archived_items": archived_items, "resumed_items": resumed_items,
@@ -179,6 +193,10 @@ pub fn classify(error: Error) -> anyhow::Error {
         Error::Cluster(error) => error.into(),
         Error::CutShort(error) => Unfinished(error).into(),
         Error::LeftRaised(_) | Error::LeftSealed(_) => PartlyDone(error.to_string()).into(),
+        Error::Offered(offer) => match offer.lacks_after {
+            Some(after) => No(format!("{offer}\n{}", send_again::after_restore(after))).into(),
+            None => No(offer.to_string()).into(),
+        },
         Error::Bucket(BucketError::Url(_)) => Invalid::new("URL", error.to_string()).into(),
         Error::Bucket(_) | Error::Store(_) | Error::Disk(_) | Error::Mismatch => error.into(),
         refusal => No(refusal.to_string()).into(),

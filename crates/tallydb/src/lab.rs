@@ -196,7 +196,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Command::Recover { lost, add } => {
             let (plan, verification) = lab.recover(&lost.map_or(Vec::new(), |it| it.0), add)?;
             println!("{}", crate::recover::losses(&plan));
-            crate::recover::report(verification, Output::default())
+            crate::recover::report(verification, plan.adoption.fence, Output::default())
         }
         Command::Partition { sides, one_way } => {
             lab.partition(Partition { sides: sides.into_iter().map(|it| it.0).collect(), one_way })

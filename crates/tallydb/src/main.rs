@@ -31,6 +31,7 @@ mod presume_lost;
 mod recover;
 mod remote;
 mod restore;
+mod send_again;
 mod show;
 mod start_args;
 mod statement;

@@ -9,19 +9,21 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use tally_client::{Client, Error, Invalid, Salvage, SendingAgain, Verification};
+use tally_client::{
+    Client, Error, Invalid, Salvage, SendingAgain, Verification, fence, with_retries,
+};
 use tally_recovery::{Orders, Plan};
 use tally_server::{
     ConfigArgs,
     recover::{self, BoundPlan},
 };
-use tally_types::{NodeId, NodeStatus};
+use tally_types::{Fence, NodeId, NodeStatus};
 
 use crate::{
     exit::No,
     output::{Output, time},
     remote::{Remote, Verb},
-    torn,
+    send_again, torn,
 };
 
 #[derive(Debug, clap::Subcommand)]
@@ -176,6 +178,15 @@ fn describe(plan: &Plan, inspected: &[recover::Inspected]) -> String {
             list(plan.unproven.clone())
         ));
     }
+    if let Some(warning) = send_again::behind(plan.adoption.fence) {
+        lines.push(warning.into());
+    } else if plan.ranges.iter().all(|range| range.lost_after.is_some()) {
+        lines.push(
+            "These disks may have missed a fence. If another cluster has taken over from a final \
+             backup, do not go on, or both could pay."
+                .into(),
+        );
+    }
     lines.push(format!("Apply the plan on nodes {}.", list(plan.stores.keys().copied().collect())));
     if !plan.empty_voters().is_empty() {
         lines.push(format!("Nodes {} must start on empty disks.", list(plan.empty_voters())));
@@ -206,7 +217,14 @@ impl Verb for Verify {
         {
             refuse_damage(&nodes)?;
         }
-        report(verification.map_err(explain)?, output)
+        let verification = verification.map_err(explain)?;
+        let fence = match verification {
+            Verification::Open(..) => {
+                with_retries(|| fence::present(client)).await.map_err(explain)?
+            }
+            Verification::NotRecovered | Verification::Shut(..) => None,
+        };
+        report(verification, fence, output)
     }
 }
 
@@ -256,7 +274,11 @@ fn explain(error: Error) -> anyhow::Error {
 }
 
 /// Prints what the gate has found, and fails unless the cluster is open.
-pub fn report(verification: Verification, output: Output) -> anyhow::Result<()> {
+pub fn report(
+    verification: Verification,
+    fence: Option<Fence>,
+    output: Output,
+) -> anyhow::Result<()> {
     match verification {
         Verification::NotRecovered => Err(No(
             "this cluster was not made by `recover`. Are the nodes at these addresses still of the old one?"
@@ -266,15 +288,14 @@ pub fn report(verification: Verification, output: Output) -> anyhow::Result<()> 
         Verification::Open(gap, findings) => {
             let report = findings.as_ref().map(torn::report);
             let text = format!(
-                "{}The cluster is open. It may lack what took effect after {} ({}). Have applications \
-                 send again every write that was answered with a later timestamp, in that order and \
-                 however early it was sent, and every one that got no outcome. See \"What to send again\" in the runbook.",
+                "{}{} {}",
                 report.as_ref().map_or(String::new(), |it| format!("{}\n", it.text)),
-                gap.intact_through,
-                time(gap.intact_through),
+                send_again::behind(fence).unwrap_or("The cluster is open."),
+                send_again::rule(gap.intact_through),
             );
             let json = json!({
                 "open": true, "intact_through": gap.intact_through.to_string(),
+                "fenced": fence.and_then(Fence::refusal).is_some(),
                 "resumed": gap.resumed.to_string(), "transactions": report.map(|it| it.json),
             });
             output.print(text, json)
@@ -289,14 +310,12 @@ pub fn report(verification: Verification, output: Output) -> anyhow::Result<()> 
             Err(No(format!(
                 "{}. So this cluster stays shut.\n\
                  If it was made of copies, and no node was lost, start the originals again: they have every commit.\n\
-                 Otherwise `tallydb backup` copies its books as of {}, to restore into a new cluster. They \
-                 may lack whole transactions from after the cut, {cut} ({}), so applications must send \
-                 again every write that was answered with a timestamp after the cut, and every one that got no \
-                 outcome. `tallydb feed --salvage --once --since {cut}` lists what is left of those. See \
+                 Otherwise `tallydb backup` copies its books as of {}, to restore into a new cluster. {} \
+                 `tallydb feed --salvage --once --since {cut}` lists what is left from after that cut. See \
                  \"If it stays shut\" in the runbook",
                 torn::verdict(&findings),
                 time(whole_through),
-                time(cut),
+                send_again::rule(cut),
             ))
             .into())
         }

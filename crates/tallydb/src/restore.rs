@@ -1,7 +1,7 @@
 //! `tallydb restore`: of one moment, or into a standby.
 
 use serde_json::json;
-use tally_backup::{Followed, Promoted, Target};
+use tally_backup::{Followed, Promoted, Promotion, Target, Tokens};
 use tally_client::{Client, Timestamp};
 use tally_server::place;
 
@@ -9,6 +9,7 @@ use crate::{
     backup::{Lines, classify, open, report, until_stopped},
     output::{self, Output},
     remote::{Verb, parse_time},
+    send_again,
 };
 
 #[derive(Debug, clap::Args)]
@@ -26,9 +27,21 @@ pub struct Restore {
     // the source's `backup --follow`. See journal/standby.md.
     #[arg(long, conflicts_with_all = ["at", "allow_no_keys", "promote"])]
     follow: bool,
-    /// Open a standby: load the backups that it lacks, and take over the applications' tokens
+    /// Open a standby, once it has loaded the backups that it lacks
+    ///
+    /// It needs a final backup, or else --at. With neither it changes nothing, and names the newest moment
+    /// that it can open.
     #[arg(long)]
     promote: bool,
+    /// Take over the applications' tokens from the newest layer, though one may have been revoked since
+    /// [default: only from a final backup]
+    // Gains applications that need no new tokens. Off because a token that was revoked after that layer
+    // works again. Turn it on if none was, or if you will revoke it anew. See journal/choosing-a-backup.md.
+    #[arg(long, requires = "promote", conflicts_with = "no_tokens")]
+    take_tokens: bool,
+    /// Take over none of the source's tokens
+    #[arg(long, requires = "promote")]
+    no_tokens: bool,
     /// If the backups do not have users' own keys as of that moment, restore all else
     // Gains the ledger at a moment that would be refused; there is nothing to measure. Off because
     // every key of users is then left out. Turn it on when restore refuses, and the ledger alone
@@ -47,8 +60,10 @@ impl Verb for Restore {
         // `--history-id` has been checked, and a restore ends that history.
         let client = &client.clone().expecting(None);
         if self.promote {
-            let places = (self.from, self.old_archive);
-            let done = lines.during(tally_backup::promote(client, places, target, &lines)).await;
+            let takes_tokens = (self.take_tokens || self.no_tokens).then_some(self.take_tokens);
+            let promotion =
+                Promotion { place: self.from, archive: self.old_archive, target, takes_tokens };
+            let done = lines.during(tally_backup::promote(client, &promotion, &lines)).await;
             return report_promotion(done.map_err(classify)?, output);
         }
         let repository = open(&self.from.expect("clap asks for it"), self.old_archive)?;
@@ -83,15 +98,21 @@ fn report_layer(followed: Followed, output: Output) -> anyhow::Result<()> {
 }
 
 fn report_promotion(promoted: Promoted, output: Output) -> anyhow::Result<()> {
-    let Promoted { timestamp, backup, is_final, has_keys, tokens, tokens_as_of } = promoted;
+    let Promoted { timestamp, backup, is_final, lacks_after, has_keys, tokens } = promoted;
+    let tokens_as_of = tokens.as_ref().map(|it| it.as_of);
+    let tokens = tokens.map_or(Vec::new(), |Tokens { listed, .. }| listed);
     let time = output::time(timestamp);
     let mut lines =
         vec![format!("The standby is open, with the books as of {timestamp} ({time}).")];
-    lines.push(match is_final {
-        true => "The last backup was final: the source is fenced, and nothing is lost.".into(),
-        false => "The last backup was not final: whatever the source committed later is not here. \
-                  If the source still runs, stop it, or both clusters can pay out the same money."
-            .into(),
+    lines.push(match (is_final, lacks_after) {
+        (None, _) => {
+            "Its backup is gone, so only the first promotion could tell whether that was final."
+                .into()
+        }
+        (_, None) => "The last backup was final: the source is fenced, and nothing is lost.".into(),
+        (_, Some(after)) => {
+            format!("The last backup was not final. {}", send_again::after_restore(after))
+        }
     });
     if !has_keys {
         lines.push("All of users' own keys were left out.".into());
@@ -112,12 +133,13 @@ fn report_promotion(promoted: Promoted, output: Output) -> anyhow::Result<()> {
         }));
     }
     lines.push(match tokens_as_of {
-        None => "The backups have no tokens, so make new ones.".into(),
+        None => "This run took over no tokens, so make any that applications lack.".into(),
         Some(_) if tokens.is_empty() => "The source had no tokens.".into(),
         Some(backup) => format!("The source had these tokens, as of backup {backup}:\n\n{rows}"),
     });
     let json = json!({
         "timestamp": timestamp.to_string(), "backup": backup.to_string(), "final": is_final,
+        "send_again_after": lacks_after.map(|it| it.to_string()),
         "has_keys": has_keys, "tokens": listed, "tokens_as_of": tokens_as_of.map(|it| it.to_string()),
     });
     output.print(lines.join("\n"), json)

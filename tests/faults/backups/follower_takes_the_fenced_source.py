@@ -1,15 +1,14 @@
 """After a planned switch, the fenced source's daily full backup lands in a new place while its successor's first is
-under way there. A plain restore refuses to choose. A standby of that place must not open without the successor's
-saved payment either.
+under way there. A standby of that place must open with the successor's saved payment.
 
 --control takes no backup of the fenced source.
 """
 
 import glob
 import os
-import subprocess
 
-from lab import BINARY, Lab, broken, holds, transfer, undecided
+from lab import Lab, broken, holds, transfer
+from standbys import load_once, promote_after_disaster
 from steps import CONTROL, must
 
 SIZE = "--nodes", 1, "--zones", 1, "--memory-mib", 256
@@ -28,18 +27,8 @@ with Lab(*SIZE) as source, Lab(*SIZE) as successor, Lab(*SIZE) as standby:
         must(source, "backup", "--to", place)
         os.rename(aside, successors)
 
-    words = [BINARY, "restore", "--follow", "--from", place, "--json", "--dir", standby.dir]
-    with subprocess.Popen(["timeout", "60", *words], stdout=subprocess.PIPE, stderr=subprocess.PIPE) as follower:
-        has_loaded = next(iter(follower.stdout or []), None)
-        follower.terminate()
-        said = follower.communicate()[1].decode()
-    if has_loaded:
-        done = standby.cli("restore", "--promote")
-        said = done.stderr
-    if not has_loaded or done.returncode:
-        if CONTROL or os.path.basename(successors) not in said:
-            undecided(f"the standby did not open: {said[-300:]}")
-        holds("the standby refused, and named the successor's backup")
+    load_once(standby, place)
+    promote_after_disaster(standby)
     if (balance := int(standby.ok("/v1/accounts/2")["balance"])) != 11:
         broken(f"the saved balance was 11, and the standby opened with {balance}")
     holds("nothing is missing")

@@ -2,7 +2,7 @@
 
     manifest   The newest layer has lost its manifest. The promotion must wait until that is back.
     daily      The fenced source's daily full backup runs while the successor's first is under way, in the same place.
-    elsewhere  The same, in a place that has no final backup. A restore must not take the source's unasked.
+    elsewhere  The same, in a place that has no final backup. A restore must take the successor's.
     reads      The fenced source must answer an audit of the past by groups and date, and a look-up by reference.
 
 --control loses no manifest, takes no daily backup, and raises no fence before the reads.
@@ -13,6 +13,7 @@ import os
 import subprocess
 
 from lab import BINARY, Lab, broken, holds, transfer, undecided
+from standbys import promote_after_disaster
 from steps import CONTROL, PART, must
 
 SIZE = "--nodes", 1, "--zones", 1, "--memory-mib", 256
@@ -44,7 +45,7 @@ def manifest() -> None:
         if done.returncode != 3 or "--at" not in done.stderr:
             broken(f"the promotion ended with {done.returncode}: {done.stderr}")
         os.rename(aside, lost)
-    must(standby, "restore", "--promote")
+    promote_after_disaster(standby)
     expect_both_payments(standby)
 
 
@@ -64,8 +65,6 @@ def daily() -> None:
         os.rename(aside, successors)
     with Lab(*SIZE) as restored:
         done = restored.cli("restore", "--from", shared)
-        if PART == "elsewhere" and done.returncode == 3 and os.path.basename(successors) in done.stderr:
-            done = restored.cli("restore", "--from", shared, "--at", os.path.basename(successors))
         if done.returncode:
             broken(f"the restore failed: {done.stderr}")
         expect_both_payments(restored)

@@ -99,7 +99,7 @@ with Cluster(OLD) as source, Cluster(OLD if PART == "upgrade" else BINARY) as st
         check_balances(standby, token, {**OWED, "newcomer": 0})
 
     must(source, "lab kill", 1)
-    must(standby, "restore", "--promote", "--at", moment)
+    must(standby, "restore", "--promote", "--at", moment, "--no-tokens")
     if not CONTROL:
         standby.signs_up("newcomer", token)
     for name in reversed(OWED):

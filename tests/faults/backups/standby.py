@@ -25,7 +25,7 @@ from collections.abc import Iterator
 
 from lab import BINARY, Lab, broken, holds, transfer, undecided, until
 from object_store import Store
-from steps import CONTROL, PART, Json, must
+from steps import CONTROL, PART, Json, must, offered
 
 FLAGS = "--nodes", 3, "--zones", 3, "--memory-mib", 256, "--archive-after", "3s"
 NODES = 1, 2, 3
@@ -135,10 +135,10 @@ def upset(standby: Lab, follower: Command) -> None:
     follower.reach(now(source))
 
 
-def promote(standby: Lab) -> Json:
+def promote(standby: Lab, *flags: str) -> Json:
     if standby.call("/v1/accounts/1")[0] == 200:
         broken("the standby serves before it is promoted")
-    promotion = Command(standby, "restore", "--promote")
+    promotion = Command(standby, "restore", "--promote", *flags)
     if promotion.wait():
         broken("the promotion failed")
     return promotion.printed[0]
@@ -166,7 +166,8 @@ def disaster(standby: Lab, follower: Command) -> Json:
     source.signal(signal.SIGKILL, *NODES)
     backups.kill()
     payer.end()
-    promotion, patience = Command(standby, "restore", "--promote"), 240 if CONTROL else 0.05
+    at = offered(standby.cli("restore", "--promote"))
+    promotion, patience = Command(standby, "restore", "--promote", "--at", at), 240 if CONTROL else 0.05
     while True:
         with contextlib.suppress(subprocess.TimeoutExpired):
             promotion.process.wait(patience)
@@ -188,7 +189,13 @@ def rivals(standby: Lab, follower: Command) -> Json:
     second = follower if CONTROL else Command(standby, "restore", "--follow", "--from", place)
     time.sleep(10)
     second.reach(now(source))
-    promotions = [Command(standby, "restore", "--promote") for _ in range(1 if CONTROL else 2)]
+    for _ in range(20):
+        # A moment that a follower has gone past is refused. The followers race for the newest layer too.
+        backups.reach(backups.newest() + 1)
+        at = str(backups.newest())
+        promotions = [Command(standby, "restore", "--promote", "--at", at) for _ in range(1 if CONTROL else 2)]
+        if {promotion.wait() for promotion in promotions} != {3}:
+            break
     if any(command.wait() for command in [*promotions, follower, second]):
         broken("a promotion or a follower failed")
     if len({promotion.newest() for promotion in promotions}) > 1:
@@ -213,8 +220,8 @@ def damage(standby: Lab, follower: Command) -> Json:
         time.sleep(8)
         if follower.process.poll() is not None or follower.newest() >= int(part.split("/")[-2]):
             broken("the follower ended, or went past a bad layer")
-        if standby.cli("restore", "--promote").returncode != 3:
-            broken("a promotion was not refused")
+        if int(offered(standby.cli("restore", "--promote"))) >= int(part.split("/")[-2]):
+            broken("a promotion offered a moment beyond a bad layer")
 
     if not CONTROL:
         part = spoil_a_layer()
@@ -231,7 +238,7 @@ def damage(standby: Lab, follower: Command) -> Json:
     must(source, "backup", "--to", place, "--self-contained")
     follower.reach(moment)
     payer.end()
-    return promote(standby)
+    return promote(standby, "--at", offered(standby.cli("restore", "--promote")))
 
 
 store = Store()

@@ -10,11 +10,11 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 pub use following::follow;
 use futures::future::join;
 use tally_client::{Client, History, with_retries};
-use tally_types::Timestamp;
+use tally_types::{Contents, Timestamp};
 
 use crate::{
     Error, Progress, Repository, Result, Summary,
-    chain::Catalog,
+    catalog::Catalog,
     claim::Claim,
     copying::{Plan, Purpose},
     layer::{Base, Layer, Reach},
@@ -26,11 +26,13 @@ use crate::{
 
 /// How many folders a backup tries to claim.
 const MAX_CLAIMS: usize = 8;
+const NO_TOKENS: &str = "warning: the directory does not answer, so this backup has no tokens for a standby to take over";
 
 /// Copies all that was acknowledged before now. An incremental backup is a layer on the newest
 /// complete one that rests on the repository's newest full backup.
 ///
-/// A recovered cluster that is shut is copied as far as it is [whole](Client::salvage).
+/// It is saved only if the cluster has every write of the other backups there. A recovered cluster that is shut is
+/// copied as far as it is [whole](Client::salvage).
 pub async fn backup(
     client: &Client,
     repository: &Repository,
@@ -48,6 +50,15 @@ pub enum Kind {
     Incremental,
     /// Incremental, or full if there is nothing to rest on.
     Following,
+    /// The same, for the layers of a final backup.
+    Final,
+}
+
+impl Kind {
+    /// Whether it is one of many that a command takes.
+    fn is_one_of_many(self) -> bool {
+        matches!(self, Self::Following | Self::Final)
+    }
 }
 
 /// Backups of one history, each a layer on the one before.
@@ -59,8 +70,10 @@ pub struct Series<'a> {
     kind: Kind,
     books: Arc<History>,
     cut: Option<Timestamp>,
-    /// Set once every range's fence is known to be sealed. Its backups are then final.
+    /// Set once every range's fence is known to be sealed. Its backups are then final, unless they are salvages.
     sealed_at: Option<Timestamp>,
+    /// Whether the last gap of the books is a recovery's.
+    is_recovered: bool,
     base: Option<Base>,
     interrupted: Option<Plan>,
     /// The full backup at the bottom, once all files from there up have been seen.
@@ -87,12 +100,17 @@ impl<'a> Series<'a> {
             return Err(Error::HalfSealed);
         }
         let mut books = with_retries(|| client.history()).await?;
-        let mut catalog = Catalog::read(repository).await?;
-        catalog.refuse_other_books(books.began).await?;
-        let below = base::choose(repository, &mut catalog, kind).await?;
-        if let Some(found) = &salvage {
-            salvage::cut_back(Arc::make_mut(&mut books), found, below.as_ref())?;
+        if let Some(refusal) = salvage::mark(Arc::make_mut(&mut books), salvage, sealed_at)
+            && kind.is_one_of_many()
+        {
+            return Err(refusal);
         }
+        let catalog = Catalog::read(repository).await?;
+        let below = base::choose(repository, &catalog, &books, kind)?;
+        let is_recovered = books.gaps.last().is_some_and(|gap| {
+            let restored = ranges.first().map(|range| range.unfenced());
+            restored != Some(Contents::Restored { backup: gap.intact_through, began: books.began })
+        });
         let mut series = Self {
             client,
             nodes: Nodes::default(),
@@ -101,12 +119,13 @@ impl<'a> Series<'a> {
             kind,
             cut: salvage.map(|it| it.whole_through.max(books.began)),
             sealed_at: None,
+            is_recovered,
             books,
             base: below.as_ref().map(Base::of),
             interrupted: None,
             checked_from: None,
         };
-        series.interrupted = Plan::interrupted(repository, &mut catalog, &series.purpose()).await?;
+        series.interrupted = Plan::interrupted(repository, &catalog, &series.purpose()).await?;
         if let Some(at) = sealed_at.filter(|_| salvage.is_none()) {
             series.note_seal(at);
         }
@@ -128,14 +147,15 @@ impl<'a> Series<'a> {
         if let Some(saved) = self.saved_final().await? {
             return Ok(saved.summary());
         }
-        let (floor, is_final) =
-            (floor.max(self.sealed_at.unwrap_or_default()), self.sealed_at.is_some());
+        let floor = floor.max(self.sealed_at.unwrap_or_default());
+        let is_final = self.sealed_at.is_some_and(|at| self.books.gap_at(at).is_none());
+        let is_salvage = self.cut.is_some() || self.sealed_at.is_some();
         self.nodes.refresh(&self.client).await;
         let (repository, mut reach) = (self.repository, Reach::ALL);
         let (claim, manifest, full, tasks) = loop {
             let claim = self.claim_a_moment(floor).await?;
             self.interrupted.take_if(|plan| plan.through >= claim.backup);
-            let direction = Direction::Backup { claim, is_salvage: self.cut.is_some() || is_final };
+            let direction = Direction::Backup { claim, is_salvage };
             let (cluster, job) = ((&self.client, &self.nodes), (&*self.books.cluster, direction));
             let mut layer = Layer {
                 scheduler: Scheduler::new(cluster, repository, job, self.progress),
@@ -150,15 +170,13 @@ impl<'a> Series<'a> {
                 let manifest = layer.fill(&mut reach, self.purpose(), self.interrupted.as_ref());
                 let (manifest, tokens) = join(manifest, self.nodes.tokens()).await;
                 let manifest = Arc::new(Manifest { tokens, ..manifest? });
-                // Any other backup goes on without the directory.
-                if is_final && self.kind == Kind::Following && manifest.tokens.is_none() {
-                    return Err(Error::NoTokens);
+                if manifest.tokens.is_none() {
+                    if is_final || self.kind == Kind::Final {
+                        return Err(Error::NoTokens);
+                    }
+                    self.progress.note(NO_TOKENS);
                 }
-                // Until now, nothing of this series has kept other books out of the place.
-                if !manifest.is_empty() && self.base.as_ref().is_none_or(|it| it.top.is_empty()) {
-                    Catalog::read(repository).await?.refuse_other_books(manifest.began).await?;
-                }
-                Result::Ok((self.check_files(&manifest).await?, manifest))
+                Result::Ok((self.check_place(&manifest).await?, manifest))
             };
             let error = match filled.await {
                 Ok((full, manifest)) => break (claim, manifest, full, layer.scheduler.counts),
@@ -205,7 +223,7 @@ impl<'a> Series<'a> {
     /// The cut, or else a moment after all that has been acknowledged, whose folder no other job has.
     async fn claim_a_moment(&self, floor: Timestamp) -> Result<Claim> {
         let base = self.base.as_ref().map(|base| base.top.timestamp);
-        let claim = |at| self.repository.claim(at, self.kind == Kind::Following);
+        let claim = |at| self.repository.claim(at, self.kind.is_one_of_many());
         if let Some(cut) = self.cut {
             if let Some(base) = base.filter(|base| *base >= cut) {
                 return Err(Error::BeyondCut(base));
@@ -226,17 +244,25 @@ impl<'a> Series<'a> {
         Err(Error::Unclaimed)
     }
 
-    /// A backup that has lost a file, or is a layer on one that has, would be worth nothing. Older
-    /// backups may also have been deleted meanwhile. Returns the full backup at the bottom.
-    async fn check_files(&self, manifest: &Arc<Manifest>) -> Result<Timestamp> {
+    /// Fails if a backup that is about to be saved lacks something of another there, which may have come meanwhile. It
+    /// would also be worth nothing if it had lost a file, or were a layer on one that has, and older backups may
+    /// have been deleted. Returns the full backup at the bottom.
+    async fn check_place(&self, manifest: &Arc<Manifest>) -> Result<Timestamp> {
         let repository = self.repository;
-        if let Some((full, base)) = self.checked_from.zip(manifest.base) {
+        let next = Manifest { base: manifest.base, ..Manifest::of_next(&self.books) };
+        // An empty backup keeps no other books out of the place.
+        let is_first = |base: &Base| base.top.is_empty() && !manifest.is_empty();
+        let below = manifest.base.filter(|_| !self.base.as_ref().is_some_and(is_first));
+        if let Some((full, base)) = self.checked_from.zip(below) {
+            Catalog::since(repository, base).await?.admit(&next)?;
             repository.expect(&Manifest::name(full)).await?;
             repository.expect(&Manifest::name(base)).await?;
             repository.glance_at(manifest.parts().collect()).await?;
             return Ok(full);
         }
-        let chain = Catalog::read(repository).await?.chain_under(manifest.clone()).await?;
+        let catalog = Catalog::read(repository).await?;
+        let chain = catalog.chain_under(manifest)?;
+        catalog.admit(&next)?;
         repository.glance_at(chain.parts().collect()).await?;
         for below in chain.0.iter().filter(|it| it.timestamp != manifest.timestamp) {
             let own = below.parts().filter(|it| it.archived.is_none()).map(|it| it.name.clone());

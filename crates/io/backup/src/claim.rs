@@ -43,6 +43,17 @@ impl Claim {
     }
 }
 
+/// What is known of a folder that had no manifest.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Folder {
+    /// Its backup had not been saved by then: it has failed, or has only now been begun or finished.
+    NotSaved,
+    /// Its job may be at work, or have died. But a claim that could not be deleted also outlasts a saved backup.
+    Claimed { is_follower: bool },
+    /// Its job has let go of it, as it does once it has saved the backup.
+    Unclaimed,
+}
+
 impl Repository {
     /// Takes the folder of a backup, unless another job has anything there. Two jobs that start together
     /// can be given one timestamp. Each writes its claim before it looks, so at most one succeeds.
@@ -52,6 +63,7 @@ impl Repository {
         is_follower: bool,
     ) -> Result<Option<Claim>> {
         let claim = Claim { backup, nonce: rand::random(), is_follower };
+        *self.under_way.lock() = Some(claim);
         match self.bucket.put(&Path::from(claim.name()), Vec::new().into()).await {
             // Another job has just removed the empty folder.
             Err(BucketError::Disk(error)) if error.kind() == io::ErrorKind::NotFound => {
@@ -62,6 +74,7 @@ impl Repository {
         if files_in(&self.bucket, backup).await?.into_keys().eq([claim.name()]) {
             return Ok(Some(claim));
         }
+        self.under_way.lock().take();
         let _ = self.brief.store.delete(&Path::from(claim.name())).await;
         Ok(None)
     }
@@ -106,12 +119,23 @@ impl Repository {
 
     /// Gives up the folder of a backup that has failed, and leaves its files for the next to adopt.
     pub(crate) async fn abandon(&self, claim: Claim) {
+        self.under_way.lock().take();
         let name = Path::from(format!("{}/{ABANDONED}", claim.backup));
         let _ = self.brief.put(&name, Vec::new().into()).await;
     }
 
+    /// Marks the backup that was under way as failed, once its future has been dropped. A restore then knows that
+    /// it was never saved.
+    pub async fn abandon_dropped(&self) {
+        let dropped = *self.under_way.lock();
+        if let Some(claim) = dropped {
+            self.abandon(claim).await;
+        }
+    }
+
     /// Deletes this job's claim last, since the folder may then be another's.
     async fn delete_all_but(&self, claim: Claim, kept: &BTreeSet<&str>) -> Result<()> {
+        self.under_way.lock().take();
         let mut files = files_in(&self.brief, claim.backup).await?;
         files.retain(|name, _| !kept.contains(&**name) && !name.contains(CLAIM));
         let files = stream::iter(files.into_keys()).map(|name| Ok(Path::from(name)));
@@ -125,21 +149,20 @@ impl Repository {
         }
     }
 
-    /// Whether a folder lacks its manifest for a known reason, and has not just lost it: the backup
-    /// failed, or it is a layer of `--follow`, which nearly always has one under way.
-    pub(crate) async fn is_known_unfinished(&self, backup: Timestamp) -> Result<bool> {
-        let files = files_in(&self.bucket, backup).await?;
-        let has_manifest = files.contains_key(&Manifest::name(backup));
-        let mut names = files.into_keys().chain(self.half_written(backup).map(|(name, _)| name));
-        Ok(!has_manifest && names.any(|name| name.ends_with(FOLLOWER) || name.ends_with(ABANDONED)))
-    }
-
-    /// Whether a folder has files, and no sign of a job. A job gives up its claim only once it has saved the
-    /// backup or deleted it.
-    pub(crate) async fn looks_saved(&self, backup: Timestamp) -> Result<bool> {
-        let files = files_in(&self.bucket, backup).await?;
-        let is_of_a_job = |name: &String| name.contains(CLAIM) || name.ends_with(ABANDONED);
-        Ok(!files.is_empty() && !files.keys().any(is_of_a_job))
+    /// What has become of a folder that had no manifest a moment ago.
+    pub(crate) async fn look_into(&self, backup: Timestamp) -> Result<Folder> {
+        let files = Vec::from_iter(files_in(&self.bucket, backup).await?.into_keys());
+        let has = |ending: &str| files.iter().any(|name| name.ends_with(ending));
+        let is_new_or_gone = files.is_empty()
+            && (self.half_written(backup).any(|(name, _)| name.starts_with(CLAIM))
+                || !self.list_from(backup).await?.contains(&backup));
+        Ok(if is_new_or_gone || has(ABANDONED) || has(&Manifest::name(backup)) {
+            Folder::NotSaved
+        } else if files.iter().any(|name| name.contains(CLAIM)) {
+            Folder::Claimed { is_follower: has(FOLLOWER) }
+        } else {
+            Folder::Unclaimed
+        })
     }
 
     /// The files that a killed process left in a directory as `NAME#1`, which the store does not list:
@@ -228,6 +251,6 @@ async fn a_file_that_a_killed_process_was_writing_hides_no_backup() {
 
     fs::create_dir(place.path().join("8")).unwrap();
     fs::write(place.path().join("8/claim-00-follower#1"), "").unwrap();
-    let is_passed_over = repository.is_known_unfinished(Timestamp(8)).await.unwrap();
-    assert_eq!((is_left, is_passed_over), (false, true));
+    let folder = repository.look_into(Timestamp(8)).await.unwrap();
+    assert_eq!((is_left, folder), (false, Folder::NotSaved));
 }

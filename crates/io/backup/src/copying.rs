@@ -21,7 +21,7 @@ use tokio::time::sleep;
 
 use crate::{
     Error, Repository, Result,
-    chain::Catalog,
+    catalog::Catalog,
     part::{Part, sha256},
     repository::PARALLEL_REQUESTS,
     scheduler::{Scheduler, Work},
@@ -126,16 +126,10 @@ impl Plan {
     /// backup has made that one obsolete.
     pub async fn interrupted(
         repository: &Repository,
-        catalog: &mut Catalog<'_>,
+        catalog: &Catalog,
         purpose: &Purpose,
     ) -> Result<Option<Self>> {
-        for backup in catalog.backups.clone().into_iter().take_while(|it| Some(*it) > purpose.base)
-        {
-            match catalog.manifest(backup).await {
-                Ok(None) => {}
-                Ok(Some(complete)) if complete.base.is_none() => break,
-                _ => continue,
-            }
+        for backup in catalog.unfinished_since_full().take_while(|it| Some(*it) > purpose.base) {
             let plan = read::<Self>(repository, backup, 0).await?;
             if let Some(plan) = plan.filter(|it| it.purpose == *purpose && it.through == backup) {
                 return plan.replay(repository).await.map(Some);

@@ -1,5 +1,7 @@
 //! Why a backup or a restore failed, and which failures may pass.
 
+use std::fmt;
+
 use tally_types::{Contents, Timestamp, UnknownFormat};
 
 use crate::BucketError;
@@ -10,7 +12,7 @@ use crate::BucketError;
 pub enum Error {
     #[error("there is no complete backup there")]
     NoBackup,
-    #[error("backup {0} is missing or unfinished: it has no manifest; --at chooses another")]
+    #[error("backup {0} is missing or unfinished: it has no manifest")]
     Unfinished(Timestamp),
     #[error("no complete backup there reaches that moment; the newest is {0}")]
     BeyondBackups(Timestamp),
@@ -65,15 +67,12 @@ pub enum Error {
     #[error("another restore has changed the cluster meanwhile")]
     Overtaken,
     #[error(
-        "the standby has loaded some of the books up to {0}, so it cannot open as of an earlier moment"
+        "the standby has loaded some of the books up to {0}, so it cannot open as of an earlier moment. \
+         If layers keep coming, stop its follower first"
     )]
     LoadedBeyond(Timestamp),
     #[error("backup {0} there is of other books than this standby has, or of another history")]
     NotContinued(Timestamp),
-    #[error(
-        "{cause}. To open the standby with only what it has begun to load, and nothing later, give --at {begun}"
-    )]
-    Stranded { cause: Box<Self>, begun: Timestamp },
     #[error(
         "a layer on backup {0} would need the archive, as that backup does; give --archive, or \
          take a full backup"
@@ -83,13 +82,52 @@ pub enum Error {
     FromTheFuture(Timestamp),
     #[error("other backups keep taking the folder that this one has chosen; run it again")]
     Unclaimed,
-    #[error("the earlier backups there are of another history; take a full one")]
+    #[error("the earlier backups there are of another history; take a full one, in a new place")]
     OtherHistory,
     #[error(
-        "backup {0} there is of other books, with another history, and a restore would take this \
-         one in its stead; restore it into this cluster first, or back up to another place"
+        "backup {0} there is of other books, with another history; restore it into this cluster first, \
+         or back up to another place"
     )]
     OtherBooks(Timestamp),
+    #[error(
+        "backup {0} there is of another history, and may have writes that this cluster lacks. Keep it, \
+         and back up to another place"
+    )]
+    WouldHide(Timestamp),
+    #[error(
+        "backups {0} and {1} there are of different histories, and no backup has all the writes of \
+         both; choose one by giving its name to restore --at"
+    )]
+    Forked(Timestamp, Timestamp),
+    #[error(
+        "backup {0} there is of a cluster that went on from this standby's books, and the standby is \
+         past its moment; restore it into a new cluster"
+    )]
+    PassedBy(Timestamp),
+    #[error("the manifest of backup {0} cannot be read: {1}")]
+    Unreadable(Timestamp, String),
+    #[error(
+        "{0}. The standby needs the place only for the source's tokens, so --no-tokens opens it"
+    )]
+    TokensAreAway(Box<Self>),
+    #[error("{0}")]
+    Offered(Box<Offer>),
+    #[error(
+        "this cluster was recovered and is not open, so it may lack any transaction after {0}. Run \
+         `recover verify`, and if it stays shut, save what is left with a plain `backup`"
+    )]
+    Shut(Timestamp),
+    #[error(
+        "this cluster was recovered behind a sealed fence, and may lack commits from after {0}, so no \
+         backup of it is final. The place that `backup --final` was first given has every commit: \
+         restore that. Failing that, save what is left with a plain `backup`"
+    )]
+    SealedWithLoss(Timestamp),
+    #[error(
+        "this cluster was recovered behind its fence, and may lack commits from after {0}. Run \
+         `backup --call-off`, have applications send those again, and only then run `backup --final`"
+    )]
+    RaisedWithLoss(Timestamp),
     #[error("the archive at {0}, or the earlier backups, lack some of this cluster's history")]
     OtherArchive(String),
     #[error("the cluster's checksum differs from the backup's, so one of them must not be used")]
@@ -106,20 +144,10 @@ pub enum Error {
     #[error("a final backup has sealed the fence of only some ranges; finish it with --final")]
     HalfSealed,
     #[error(
-        "this cluster is fenced, and backup {0} there is of another cluster and later, so a new one \
-         would hide it; back up to another place"
-    )]
-    Superseded(Timestamp),
-    #[error(
         "this cluster is fenced, and its final backup {0} is there already. A newer one could hide \
          those of the cluster that takes over; back up to another place"
     )]
     FinalIsThere(Timestamp),
-    #[error(
-        "the newest backup, {newest}, is of a fenced cluster, and backup {successor} is of one that \
-         went on from its books; --at chooses between them"
-    )]
-    HiddenSuccessor { newest: Timestamp, successor: Timestamp },
     #[error("the tokens could not be read, since the directory does not answer")]
     NoTokens,
     #[error(
@@ -167,6 +195,20 @@ impl Error {
         }
     }
 
+    /// Whether the place lacks something that a standby wants, so that it may still open as of an earlier moment.
+    pub(crate) fn is_of_the_place(&self) -> bool {
+        matches!(
+            self,
+            Self::NoBackup
+                | Self::Forked(..)
+                | Self::Damaged { .. }
+                | Self::Unreadable(..)
+                | Self::Format(_)
+                | Self::NotContinued(_)
+                | Self::LoadedBeyond(_)
+        )
+    }
+
     /// Whether an outage can have caused it. A directory that is not mounted seems to have lost its files,
     /// and a long wait for the store leaves a backup's moment behind the nodes' retention.
     pub(crate) fn may_be_outage(&self) -> bool {
@@ -175,6 +217,7 @@ impl Error {
                 self,
                 Self::Damaged { .. }
                     | Self::Unfinished(_)
+                    | Self::Unreadable(..)
                     | Self::Unclaimed
                     | Self::OtherArchive(_)
                     | Self::Bucket(_)
@@ -182,6 +225,46 @@ impl Error {
                     | Self::NoTokens
                     | Self::Cluster(tally_client::Error::Invalid(_))
             )
+    }
+}
+
+/// A refusal to open books that may lack something, unless the operator says so.
+#[derive(Debug)]
+pub struct Offer {
+    /// Why it does not go on by itself.
+    pub reasons: Vec<String>,
+    /// The newest moment that it can open.
+    pub at: Timestamp,
+    /// The moment after which the books may then lack acknowledged writes, unless their backup is final.
+    pub lacks_after: Option<Timestamp>,
+    /// Whether it must also be told what to do about tokens.
+    pub asks_about_tokens: bool,
+}
+
+impl From<Offer> for Error {
+    fn from(offer: Offer) -> Self {
+        Self::Offered(offer.into())
+    }
+}
+
+impl fmt::Display for Offer {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        const MAX_REASONS: usize = 10;
+        f.write_str("the books were not opened:")?;
+        for reason in self.reasons.iter().take(MAX_REASONS) {
+            write!(f, "\n- {reason}")?;
+        }
+        if self.reasons.len() > MAX_REASONS {
+            write!(f, "\n- and {} more", self.reasons.len() - MAX_REASONS)?;
+        }
+        write!(f, "\nTo open them with nothing later than {0}, give --at {0}", self.at)?;
+        if self.asks_about_tokens {
+            f.write_str(
+                "\nAlso give --take-tokens or --no-tokens. The first takes over the source's tokens as \
+                 the newest layer has them, so one that was revoked since would work again",
+            )?;
+        }
+        Ok(())
     }
 }
 

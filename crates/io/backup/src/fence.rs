@@ -32,7 +32,7 @@ pub async fn final_backup(
     let (mut fence, mut series) = (Fence::to_raise(present), None);
     let begin = async || {
         repository.reach().await?;
-        Series::begin(client, repository, Kind::Following, progress).await
+        Series::begin(client, repository, Kind::Final, progress).await
     };
     if present != Some(fence) {
         let series = series.insert(begin().await?);
@@ -45,7 +45,12 @@ pub async fn final_backup(
             match with_retries(|| fence::advance(client, fence)).await? {
                 FenceStep::Everywhere(high) => {
                     let begun = if let Some(it) = series.take() { it } else { begin().await? };
-                    Ok(series.insert(begun).take_above(high).await?.timestamp)
+                    let series = series.insert(begun);
+                    let at = series.take_above(high).await?.backup;
+                    if present == Some(fence) {
+                        series.refuse_unmended_loss()?;
+                    }
+                    Ok(at)
                 }
                 FenceStep::Blocked(found) => {
                     found.and_then(Fence::sealed_at).ok_or(Error::CalledOff)
@@ -57,7 +62,9 @@ pub async fn final_backup(
             Ok(at) | Err(Error::Cluster(ClusterError::Fenced(Fenced { sealed_at: Some(at) }))) => {
                 at
             }
-            Err(error @ Error::CalledOff) => return Err(error),
+            Err(error @ (Error::CalledOff | Error::Shut(_) | Error::RaisedWithLoss(_))) => {
+                return Err(error);
+            }
             Err(error) => return Err(Error::LeftRaised(error.into())),
         };
         fence = fence.at(FenceStage::Sealed(at));
@@ -69,7 +76,7 @@ pub async fn final_backup(
         series.take_above(high).await
     };
     finish.await.map_err(|error| match error {
-        Error::CalledOff | Error::Superseded(_) => error,
+        Error::CalledOff | Error::WouldHide(_) | Error::Shut(_) | Error::SealedWithLoss(_) => error,
         error => Error::LeftSealed(error.into()),
     })
 }

@@ -37,7 +37,7 @@
 //!
 //! | Side | Modules |
 //! |---|---|
-//! | The repository | `part`, `manifest` and `archived` are its files, `claim` a folder, and `chain` the layers |
+//! | The repository | `part`, `manifest` and `archived` are its files, `claim` a folder, and `chain` the layers; `catalog` chooses among backups, by their `lineage` |
 //! | The command | `backup`, `fence`, `layer` and `copying` one way; `restore` or `standby`, and under them `loader`, `verify`, `cuts` and `scatter`, the other; `scheduler` for both |
 //! | A node | `host` says where it may go, and `worker` runs a `task` |
 //!
@@ -45,6 +45,7 @@
 
 mod archived;
 mod backup;
+mod catalog;
 mod chain;
 mod claim;
 mod cluster;
@@ -54,6 +55,7 @@ mod error;
 mod fence;
 mod host;
 mod layer;
+mod lineage;
 mod loader;
 mod manifest;
 mod moment;
@@ -69,13 +71,14 @@ mod verify;
 mod worker;
 
 pub use backup::{backup, follow};
-pub use error::Error;
 use error::damaged;
+pub use error::{Error, Offer};
 pub use fence::{call_off, final_backup};
 pub use host::Host;
+pub use lineage::{Origin, Origins};
 pub use repository::Repository;
 pub use restore::{Target, restore};
-pub use standby::{Followed, Promoted, promote, stand_by};
+pub use standby::{Followed, Promoted, Promotion, Tokens, promote, stand_by};
 pub use tally_archive::Error as BucketError;
 use tally_types::Timestamp;
 pub use task::{Answer, Call, Direction, Job, MAX_CALL_BYTES, Source, SourceToken};
@@ -84,8 +87,12 @@ pub use worker::{TASK_BYTES, in_background};
 /// What was backed up or restored.
 #[derive(Clone, Copy, Debug)]
 pub struct Summary {
-    /// The moment of which it is a copy.
+    /// The moment of which it is a copy. For a salvage that is the cut.
     pub timestamp: Timestamp,
+    /// It has nothing later. A salvage has some of what came after its cut.
+    pub loaded_through: Timestamp,
+    /// The moment after which restored books may lack acknowledged writes. `None` if they lack none, and for a backup.
+    pub lacks_after: Option<Timestamp>,
     /// The backup that holds that moment.
     pub backup: Timestamp,
     /// False if a restore had to leave users' keys out.

@@ -22,6 +22,7 @@ use crate::{
     cluster,
     copying::until_checkpoint,
     cuts::Histogram,
+    lineage::Origin,
     manifest::Manifest,
     nodes::Nodes,
     part::Part,
@@ -38,6 +39,8 @@ const MIN_WINDOWED_BYTES: u64 = 1 << 20;
 const ARCHIVE_POLL: Duration = Duration::from_millis(100);
 /// Nodes evict a window after their next flush, which comes within this.
 const FLUSH_PAUSE: Duration = Duration::from_secs(1);
+/// Earlier formats have no [`Call::Origin`].
+const FIRST_FORMAT_WITH_ORIGINS: u8 = 14;
 
 /// What the ranges are to have.
 pub struct Goal<'a> {
@@ -64,6 +67,8 @@ pub struct Loader<'a> {
     pub tasks: TaskCounts,
     /// The new cluster's.
     name: String,
+    /// What a standby is known to have noted, and from which moment on.
+    noted: Option<(Timestamp, Origin)>,
 }
 
 impl<'a> Loader<'a> {
@@ -74,11 +79,11 @@ impl<'a> Loader<'a> {
     ) -> Result<Self> {
         let name = with_retries(|| client.cluster_name()).await?;
         let (nodes, tasks) = Default::default();
-        Ok(Self { client, repository, progress, nodes, tasks, name })
+        Ok(Self { client, repository, progress, nodes, tasks, name, noted: None })
     }
 
-    /// Checks the backups, and only then loads and compares whatever the ranges lack. The first has `reached` these contents.
-    pub async fn load(&mut self, reached: Contents, goal: &Goal<'_>) -> Result<Loaded> {
+    /// Checks that the backups are whole, and go on from what the ranges have. The first has `reached` these contents.
+    pub async fn check<'g>(&mut self, reached: Contents, goal: &Goal<'g>) -> Result<Verified<'g>> {
         let (top, at) = (goal.chain.top(), goal.at);
         refuse_before(top.began, "at", at).map_err(tally_client::Error::from)?;
         let is_standby = goal.purpose != RestorePurpose::OneMoment;
@@ -92,32 +97,71 @@ impl<'a> Loader<'a> {
         if let Some((backup, _)) = reached.shut_for().filter(|(backup, _)| at < *backup) {
             return Err(Error::LoadedBeyond(backup));
         }
-        let verified = match has {
-            Some(stage) if stage.checked == at => Verified::default(),
-            _ => self.verify(goal, has).await?,
-        };
+        match has {
+            Some(stage) if stage.checked == at => Ok(Verified::default()),
+            _ => self.verify(goal, has).await,
+        }
+    }
+
+    /// Checks the backups, and only then loads and compares whatever the ranges lack.
+    pub async fn load(&mut self, reached: Contents, goal: &Goal<'_>) -> Result<Loaded> {
+        let (top, at) = (goal.chain.top(), goal.at);
+        let is_standby = goal.purpose != RestorePurpose::OneMoment;
+        let verified = self.check(reached, goal).await?;
 
         // Nothing has changed so far.
         let has_keys = verified.unknown_write.is_none();
+        if is_standby {
+            self.note_origin(at, top.origin(at)).await?;
+        }
         let resumed_items = self.fill(reached, goal, verified).await.map_err(cut_short)?;
+        if is_standby {
+            // A cluster that has just been founded may only now have reached its format.
+            self.note_origin(at, top.origin(at)).await.map_err(cut_short)?;
+        }
         Ok(Loaded { has_keys, resumed_items })
     }
 
-    /// Opens the ranges, which have been loaded as of a moment in the backup `top`, as a new history.
-    pub async fn open(&self, at: Timestamp, top: &Manifest) -> Result<()> {
+    /// Has a standby keep where its books come from, so that it can open without their manifest.
+    async fn note_origin(&mut self, at: Timestamp, origin: Origin) -> Result<()> {
+        if !self.noted.as_ref().is_some_and(|(since, noted)| *since <= at && *noted == origin) {
+            self.noted = self.origin(at, Some(origin)).await?.map(|origin| (at, origin));
+        }
+        Ok(())
+    }
+
+    /// What the standby knows of its books as of a moment, once it has noted what it is `told`.
+    pub async fn origin(&mut self, at: Timestamp, told: Option<Origin>) -> Result<Option<Origin>> {
+        let client = self.client;
+        if with_retries(|| client.format(Via::Route)).await?.active < FIRST_FORMAT_WITH_ORIGINS {
+            return Ok(None);
+        }
+        match self.nodes.insist(client, &Call::Origin(at, told)).await? {
+            Answer::Origin(origin) => Ok(origin),
+            _ => Err(Error::UNINTELLIGIBLE),
+        }
+    }
+
+    /// Ends the following of a standby that has all that it is to have.
+    pub async fn stop_following(&self, stage: RestoreStage) -> Result<()> {
+        let wanted = RestoreStage { purpose: RestorePurpose::Promoting, ..stage };
+        self.step(stage, wanted).await.map(drop).map_err(cut_short)
+    }
+
+    /// Opens the ranges as a new history. They have been loaded as of a moment, with books that `began` at another.
+    pub async fn open(&self, at: Timestamp, began: Timestamp, origin: &Origin) -> Result<()> {
         let now = with_retries(|| self.client.clock()).await.map_err(|it| cut_short(it.into()))?;
-        let parent = NameHash::of(top.cluster.as_deref().unwrap_or_default());
+        let parent = NameHash::of(&origin.cluster);
         let gap = Gap { intact_through: at, resumed: now.earliest.max(at.next()), parent };
-        self.finish(Contents::Restored { backup: at, began: top.began }, gap.after(&top.gaps))
-            .await?;
-        self.skip_sending_again(at, top).await
+        self.finish(Contents::Restored { backup: at, began }, gap.after(&origin.gaps)).await?;
+        self.skip_sending_again(at, origin).await
     }
 
     /// Tells books that were opened at the end of a final backup that they lack nothing.
-    pub async fn skip_sending_again(&self, at: Timestamp, top: &Manifest) -> Result<()> {
-        if top.is_final && at == top.timestamp {
+    pub async fn skip_sending_again(&self, at: Timestamp, origin: &Origin) -> Result<()> {
+        if origin.is_final {
             let sending = SendingAgain::of(self.client);
-            with_retries(|| sending.skip(at, Some(top.format))).await?;
+            with_retries(|| sending.skip(at, Some(origin.format))).await?;
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use crate::{
     part::{Part, sha256},
 };
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Manifest {
     /// Nothing in it is of a newer format. The envelope has this.
     #[serde(skip)]
@@ -74,6 +74,18 @@ impl Manifest {
     /// The `rows_since` of a backup that was taken too long after its moment to have those rows.
     pub const NO_ROWS: Timestamp = Timestamp::MAX;
 
+    /// What stands for the next backup of these books, when it is compared with others.
+    pub fn of_next(books: &History) -> Self {
+        Self {
+            format: STORED_FORMATS.newest,
+            timestamp: Timestamp::MAX,
+            cluster: Some(books.cluster.clone()),
+            began: books.began,
+            gaps: books.gaps.clone(),
+            ..Self::default()
+        }
+    }
+
     /// Whether a restore of it would load nothing.
     pub fn is_empty(&self) -> bool {
         self.checksum == 0 && self.history.is_empty() && self.rows.is_empty()
@@ -93,7 +105,9 @@ impl Manifest {
     pub fn summary(&self) -> Summary {
         let (items, archived_items, bytes) = Part::totals(self.parts());
         Summary {
-            timestamp: self.timestamp,
+            timestamp: self.origin(self.timestamp).vouches_for(self.timestamp),
+            loaded_through: self.timestamp,
+            lacks_after: None,
             backup: self.timestamp,
             has_keys: self.rows_since != Self::NO_ROWS,
             is_final: self.is_final,

@@ -15,7 +15,9 @@ use parking_lot::Mutex;
 use tally_archive::{Bucket, locate};
 use tally_types::Timestamp;
 
-use crate::{Result, archived::Archived, damaged, host::permit, manifest::Manifest, part::Part};
+use crate::{
+    Result, archived::Archived, claim::Claim, damaged, host::permit, manifest::Manifest, part::Part,
+};
 
 /// How long a request is retried while the store fails.
 pub const OUTAGE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -36,6 +38,8 @@ pub struct Repository {
     pub(crate) archive: Option<String>,
     /// The places that a node may use, if this is a node.
     pub(crate) allowed: Option<Vec<String>>,
+    /// The folder that this process has claimed, and has yet to give up.
+    pub(crate) under_way: Arc<Mutex<Option<Claim>>>,
     /// The archive that was last used, with its URL.
     last_archive: Arc<Mutex<Option<(String, Bucket)>>>,
 }
@@ -54,6 +58,7 @@ impl Repository {
             brief: Bucket::open_retrying(url, BRIEF_TIMEOUT)?,
             archive: None,
             allowed: None,
+            under_way: Arc::default(),
             last_archive: Arc::default(),
         })
     }

@@ -4,8 +4,9 @@ use tally_client::{Client, with_retries};
 use tally_types::{Contents, RestorePurpose, Timestamp};
 
 use crate::{
-    Error, Progress, Repository, Result, Summary,
-    chain::{Catalog, Chain},
+    Error, Offer, Progress, Repository, Result, Summary,
+    catalog::{Catalog, Patience},
+    chain::Chain,
     loader::{Goal, Loader},
     part::Part,
 };
@@ -13,7 +14,7 @@ use crate::{
 /// What to restore.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Target {
-    /// Any moment up to the newest backup's, which is the default.
+    /// Any moment that a backup reaches. The default is that of the backup which contains all others.
     pub at: Option<Timestamp>,
     /// Whether to go on without users' keys, if the backups do not have them as of that moment.
     pub allow_no_keys: bool,
@@ -35,14 +36,17 @@ pub async fn restore(
     let mut loader = Loader::new(client, repository, progress).await?;
     let reached = reached(&loader, &goal).await?;
     let loaded = loader.load(reached, &goal).await?;
-    loader.open(at, top).await?;
+    let origin = top.origin(at);
+    loader.open(at, top.began, &origin).await?;
 
     let (items, archived_items, bytes) = Part::totals(chain.parts());
     Ok(Summary {
-        timestamp: at,
+        timestamp: origin.vouches_for(at),
+        loaded_through: at,
+        lacks_after: origin.lacks_after(at),
         backup: top.timestamp,
         has_keys: loaded.has_keys,
-        is_final: top.is_final && at == top.timestamp,
+        is_final: origin.is_final,
         base: chain.0.iter().rev().nth(1).map(|it| it.timestamp),
         items,
         bytes,
@@ -62,23 +66,29 @@ async fn choose(
     at: Option<Timestamp>,
     progress: &dyn Progress,
 ) -> Result<(Chain, u64)> {
-    let mut catalog = Catalog::read(repository).await?;
+    let catalog = Catalog::read(repository).await?;
     let ranges = with_retries(|| client.range_contents()).await?;
     let begun = ranges.into_iter().find_map(Contents::shut_for);
     if let Some((backup, id)) = begun
         && at.is_none_or(|at| at == backup)
-        && catalog.manifest(backup).await?.is_some()
+        && let Some(top) = catalog.manifest(backup)?
     {
-        let chain = catalog.chain(backup).await?;
+        let chain = catalog.chain_under(top)?;
         if id == !chain.id() {
             progress.note(&format!("going on with backup {backup}, the newest when this began"));
             return Ok((chain, id));
         }
     }
-    let chain = match at {
-        Some(at) => catalog.covering(at).await?,
-        None => catalog.last_saved(progress).await?,
-    };
+    let top = catalog.choose(at)?;
+    let chain = catalog.chain_under(top)?;
+    if at.is_none() {
+        let reasons = catalog.doubts(repository, top, Patience::Waits, progress).await?;
+        if !reasons.is_empty() {
+            let (at, asks_about_tokens) = (top.timestamp, false);
+            let lacks_after = top.origin(at).lacks_after(at);
+            return Err(Offer { reasons, at, lacks_after, asks_about_tokens }.into());
+        }
+    }
     // One that was begun for a chosen moment may be of the newest backup all the same.
     let is_begun = begun.is_some_and(|(_, id)| id == chain.id());
     let id = if at.is_some() || is_begun { chain.id() } else { !chain.id() };

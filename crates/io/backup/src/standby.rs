@@ -1,16 +1,18 @@
 //! A standby: a restore that loads each new layer of a place, and opens only when it is promoted.
 //!
-//! The commands keep nothing. The ranges say what they have, and the directory's range where the backups are. A
+//! The commands keep nothing. The ranges say what they have, and the directory's range where it came from. A
 //! promotion's first change is a [`RestoreStage`](tally_types::RestoreStage) from which no follower's can follow.
 
 mod following;
+mod offer;
 mod promotion;
 mod tokens;
 
 pub use following::{Followed, stand_by};
-pub use promotion::{Promoted, promote};
+pub use promotion::{Promoted, Promotion, promote};
 use tally_client::{Client, with_retries};
-use tally_types::{Contents, RestorePurpose, Timestamp};
+use tally_types::{Contents, RestorePurpose};
+pub use tokens::Tokens;
 
 use crate::{
     Error, Result,
@@ -22,15 +24,6 @@ use crate::{
 /// Whether a range may have refused items because another command has taken a step.
 fn is_refused_step(error: &tally_client::Error) -> bool {
     matches!(error, tally_client::Error::Invalid(_))
-}
-
-/// No backup up to this moment has anything that the standby needs.
-fn floor(first: Contents) -> Timestamp {
-    match first {
-        Contents::Staged(stage) if stage.reload.is_none() => stage.checked,
-        Contents::Restored { backup, .. } => backup,
-        _ => Timestamp::ZERO,
-    }
 }
 
 fn is_past_following(first: Contents) -> bool {

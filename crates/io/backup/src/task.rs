@@ -9,6 +9,7 @@ use tally_types::{Contents, Position, Scan, ScanKind, Span, Timestamp};
 use crate::{
     archived::Archived,
     claim::Claim,
+    lineage::Origin,
     moment::{Moment, Survey},
     part::Part,
 };
@@ -41,6 +42,9 @@ pub enum Call {
     Source(Option<Source>),
     /// Has a standby that is about to open take over the tokens in this row of its source. Answered with `TakenOver`.
     TakeOver(Vec<u8>),
+    /// Tells where the books come from that this standby loads from this moment on, or with `None` only asks. Answered
+    /// with `Origin`. New in format 14.
+    Origin(Timestamp, Option<Origin>),
 }
 
 /// Where the backups are that a standby follows.
@@ -153,6 +157,8 @@ pub enum Answer {
     Source(Option<Source>),
     /// All of the source's tokens, in order of name.
     TakenOver(Vec<SourceToken>),
+    /// What the cluster has been told of that moment.
+    Origin(Option<Origin>),
 }
 
 impl Task {

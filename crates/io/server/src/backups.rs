@@ -135,6 +135,10 @@ impl Backups {
                 let known = standby::source(&self.gateway, told).await;
                 Ok(Answer::Source(known.map_err(Problem::from)?))
             }
+            Call::Origin(at, told) => {
+                let known = standby::origin(&self.gateway, at, told).await;
+                Ok(Answer::Origin(known.map_err(Problem::from)?))
+            }
             Call::TakeOver(row) => {
                 let tokens = standby::take_over(&self.gateway, &caller, &row, self.is_secure).await;
                 Ok(Answer::TakenOver(tokens.map_err(Problem::from)?))
@@ -194,9 +198,11 @@ fn permission_for(call: &Call) -> Permission {
             Direction::Restore(_) => Permission::Administer,
         },
         Call::Saved(_) | Call::Tokens => Permission::Audit,
-        Call::Loaded { .. } | Call::Archiving | Call::Source(_) | Call::TakeOver(_) => {
-            Permission::Administer
-        }
+        Call::Loaded { .. }
+        | Call::Archiving
+        | Call::Source(_)
+        | Call::TakeOver(_)
+        | Call::Origin(..) => Permission::Administer,
     }
 }
 

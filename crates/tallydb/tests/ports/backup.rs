@@ -542,7 +542,7 @@ fn status_fails_and_says_why_until_an_interrupted_restore_is_finished() {
 
     target.command(&["restore", "--from"], archive.path()).unwrap();
     let (code, text) = run();
-    assert!(code == Some(0) && !text.contains("restore"), "{code:?}: {text}");
+    assert!(code == Some(0) && !text.contains("unfinished"), "{code:?}: {text}");
 }
 
 #[test]

@@ -6,10 +6,11 @@ use tally_client::{Client, with_retries};
 use tally_types::{Contents, RestorePurpose, STANDBY_CHAIN, Timestamp};
 use tokio::time::sleep;
 
-use super::{floor, is_past_following, is_refused_step, reached};
+use super::{is_past_following, is_refused_step, reached};
 use crate::{
     Error, Progress, Repository, Result,
-    chain::{Catalog, Chain},
+    catalog::{Catalog, floor},
+    chain::Chain,
     loader::{Goal, Loader},
     part::Part,
     task::{Call, Source},
@@ -75,16 +76,6 @@ struct Follower<'a> {
     is_standby: bool,
 }
 
-/// The backups that a follower can go on with. It takes a later way if an earlier one has a bad file.
-#[derive(Clone, Copy)]
-enum Way {
-    /// Those that it was loading when it was interrupted.
-    Begun(Timestamp),
-    Newest,
-    /// The newest full backup, and the layers on it.
-    NewestFull,
-}
-
 impl Follower<'_> {
     /// A place that has never worked is more often a mistake than an outage.
     fn outlasts(&self, error: &Error) -> bool {
@@ -99,7 +90,7 @@ impl Follower<'_> {
                 | Error::LoadedBeyond(_)
                 | Error::FormatIsNotActive(_)
         );
-        (self.is_standby && is_of_the_cluster)
+        (self.is_standby && (is_of_the_cluster || matches!(error, Error::Forked(..))))
             || (self.reported.is_some() && (is_of_the_place || error.may_be_outage()))
     }
 
@@ -116,46 +107,41 @@ impl Follower<'_> {
         }
         self.is_standby = true;
         let checked = reached.stage().map_or(Timestamp::ZERO, |stage| stage.checked);
-        let begun = reached.stage().filter(|stage| !stage.is_whole());
-        let ways =
-            [begun.map(|it| Way::Begun(it.backup)), Some(Way::Newest), Some(Way::NewestFull)];
-        let mut catalog = Catalog::above(repository, floor(reached)).await?;
-        let (mut failure, mut tried) = (None, Vec::new());
-        for way in ways.into_iter().flatten() {
-            let found = match way {
-                Way::Begun(at) => catalog.covering(at).await,
-                Way::Newest => catalog.last_complete().await,
-                Way::NewestFull => catalog.newest_chain().await,
-            };
-            let chain = match found {
-                Ok(chain) if tried.contains(&chain.top().timestamp) => continue,
-                Ok(chain) if failure.is_some() && chain.top().timestamp == checked => continue,
-                Ok(chain) => chain,
-                Err(error) => {
-                    failure.get_or_insert(error);
-                    continue;
-                }
-            };
-            let (timestamp, is_final) = (chain.top().timestamp, chain.top().is_final);
-            if self.reported == Some(timestamp) && timestamp == checked {
-                return Ok(None);
+        let catalog = Catalog::since(repository, floor(reached)).await?.for_standby(reached);
+        let newest = catalog.choose(None)?;
+        let mut line = catalog.line_to(newest);
+        // It first finishes what it was loading when it was interrupted.
+        let begun = reached.stage().filter(|stage| !stage.is_whole()).map(|stage| stage.backup);
+        let mut first = begun.and_then(|at| line.0.iter().position(|it| it.timestamp >= at));
+        let mut failure = catalog.refuse_unreadable(newest.timestamp).err();
+        while let Some(top) = first.take().map(|it| &line.0[it]).or(line.0.last()).cloned() {
+            let (timestamp, is_final) = (top.timestamp, top.is_final);
+            if begun.is_none() && timestamp == checked && self.reported == Some(timestamp) {
+                return failure.map_or(Ok(None), Err);
             }
-            tried.push(timestamp);
-            match self.load(reached, &chain).await {
-                Ok(()) => {}
+            if let Some(failure) = failure.take_if(|_| timestamp < begun.unwrap_or(checked)) {
+                return Err(failure);
+            }
+            let loaded = async {
+                let chain = catalog.chain_under(&top)?;
+                self.load(reached, &chain).await.map(|()| Part::totals(chain.parts()).0)
+            };
+            match loaded.await {
+                Ok(items) => {
+                    self.reported = Some(timestamp);
+                    let lag = with_retries(|| client.clock()).await?.latest - timestamp;
+                    let items = if timestamp == checked { 0 } else { items };
+                    return Ok(Some(Followed { timestamp, lag, items, is_final }));
+                }
                 // What it has loaded meanwhile, if anything, makes its next step fail.
-                Err(error @ Error::Damaged { .. }) => {
-                    failure.get_or_insert(error);
-                    continue;
+                Err(Error::Damaged { file, problem }) => {
+                    line.drop_damaged(timestamp, &file);
+                    failure.get_or_insert(Error::Damaged { file, problem });
                 }
                 Err(error) => return Err(error),
             }
-            self.reported = Some(timestamp);
-            let lag = with_retries(|| client.clock()).await?.latest - timestamp;
-            let items = if timestamp == checked { 0 } else { Part::totals(chain.parts()).0 };
-            return Ok(Some(Followed { timestamp, lag, items, is_final }));
         }
-        Err(failure.expect("the first way that is passed over has failed"))
+        Err(failure.expect("a line ends with the chosen backup, which has failed"))
     }
 
     async fn load(&mut self, reached: Contents, chain: &Chain) -> Result<()> {

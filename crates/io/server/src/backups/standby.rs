@@ -1,18 +1,23 @@
-//! What a standby keeps in the directory's range: where its backups are, and in the end its source's tokens.
+//! What a standby keeps in the directory's range: where its backups are, whose they are, and in the end its source's tokens.
 //!
 //! ```text
-//! 00 | z    the place that it follows
+//! 00 | z        the place that it follows
+//! 00 | z | o    the origin of its books, from each moment at which that changed
 //! ```
 
 use futures::future::try_join_all;
-use tally_backup::{Source, SourceToken};
+use tally_backup::{Origin, Origins, Source, SourceToken};
 use tally_client::{Client, Error, Invalid};
 use tally_ledger::actions::Operation;
-use tally_types::{DIRECTORY_PREFIX, Key, RestorePurpose, TOKENS_KEY};
+use tally_types::{DIRECTORY_PREFIX, Key, RestorePurpose, TOKENS_KEY, Timestamp};
 
 use crate::access::{Caller, Holder, Rights, Stored, TokenTable, read_row, token_orders::replace};
 
+/// A standby can open only at the last moment that it has loaded, so older origins are of no use.
+const MAX_ORIGINS: usize = 8;
+
 impl Stored for Option<Source> {}
+impl Stored for Origins {}
 
 /// Notes where the backups are, if it is told, and returns what the cluster then knows.
 pub async fn source(gateway: &Client, told: Option<Source>) -> Result<Option<Source>, Error> {
@@ -23,6 +28,29 @@ pub async fn source(gateway: &Client, told: Option<Source>) -> Result<Option<Sou
             return Ok(known);
         }
         if replace(gateway, key.clone(), &known, &told).await? {
+            return Ok(told);
+        }
+    }
+}
+
+/// Notes the origin of the books from a moment on, if it is told, and returns what the cluster then knows of that moment.
+pub async fn origin(
+    gateway: &Client,
+    at: Timestamp,
+    told: Option<Origin>,
+) -> Result<Option<Origin>, Error> {
+    let key = Key::new(&[DIRECTORY_PREFIX, b'z', b'o']);
+    loop {
+        let old: Origins = read_row(gateway, key.clone()).await?;
+        let known = old.iter().rfind(|(since, _)| *since <= at).map(|(_, origin)| origin);
+        let Some(origin) = told.clone().filter(|it| Some(it) != known) else {
+            return Ok(known.cloned());
+        };
+        let mut new = old.clone();
+        new.retain(|(since, _)| *since != at);
+        new.drain(..new.len().saturating_sub(MAX_ORIGINS - 1));
+        new.insert(new.partition_point(|(since, _)| *since < at), (at, origin));
+        if replace(gateway, key.clone(), &old, &new).await? {
             return Ok(told);
         }
     }

@@ -97,3 +97,25 @@ fn a_backup_fails_if_other_books_take_its_place_meanwhile() {
     let complaint = taken.expect_err("the place has two sets of books").to_string();
     assert!(complaint.contains("other books"), "{complaint}");
 }
+
+#[test]
+fn a_copy_that_lacks_a_saved_write_hides_no_backup_of_the_real_books() {
+    let [place, elsewhere] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (source, place) = (Cluster::start(1), place.path());
+    source.back_up(&[], place);
+    let [copy, target] = [(); 2].map(|()| Cluster::empty(1, Options::default()));
+    copy.command(&["restore", "--from"], place).unwrap();
+    source.post("/v1/transfers", transfer("real", 2, 300, 1)).ok();
+    let real = source.back_up(&["--incremental"], place);
+    for kind in ["backup --to", "backup --incremental --to", "backup --follow --to"] {
+        let (code, complaint) = copy.command(&[kind], place).unwrap_err();
+        assert!(code == NO && complaint.contains("another history"), "{complaint}");
+    }
+
+    // An earlier release would have saved it there.
+    let name = copy.back_up(&[], elsewhere.path()).to_string();
+    fs::rename(elsewhere.path().join(&name), place.join(&name)).unwrap();
+    target.refuses_restore(place, &format!("backups {name} and {real}"));
+    target.command(&["restore", "--at", &real.to_string(), "--from"], place).unwrap();
+    assert_eq!(target.balance(300), "1");
+}

@@ -41,7 +41,7 @@ fn a_layer_has_only_the_users_keys_that_changed() {
 }
 
 /// Changes a backup's manifest, and gives it a checksum to match.
-fn rewrite(place: &Path, backup: Timestamp, change: impl FnOnce(&mut Value)) {
+pub fn rewrite(place: &Path, backup: Timestamp, change: impl FnOnce(&mut Value)) {
     let path = place.join(format!("{backup}/manifest.json"));
     let mut envelope: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
     change(&mut envelope["backup"]);
@@ -109,7 +109,11 @@ fn a_follower_outlasts_a_restart_and_the_deletion_of_older_backups() {
     let target = Cluster::empty(1, Options::default());
     target.refuses_restore(place.path(), "unfinished");
     fs::write(unfinished.join("claim-00-follower"), "").unwrap();
-    target.command(&["restore", "--from"], place.path()).unwrap();
+    // A saved layer looks the same, if its claim could not be deleted and its manifest is lost.
+    let restore = format!("restore --from {}", place.path().display());
+    let (at, _) = target.offer(&restore);
+    let restored = target.run(&format!("{restore} --at {at}")).unwrap();
+    assert_eq!(restored["send_again_after"], at.to_string());
     assert_eq!(target.balance(300), json!("3"));
 }
 

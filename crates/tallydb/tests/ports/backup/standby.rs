@@ -14,7 +14,7 @@ use tally_client::Timestamp;
 use tally_lab::Options;
 use tally_types::NodeId;
 
-use super::{DENIED, NO, interrupt_restore, timestamp};
+use super::{DENIED, NO, interrupt_restore, layers::rewrite, timestamp};
 use crate::{Cluster, eventually, send_once, transfer};
 
 /// `restore --follow`, which is killed when this is dropped.
@@ -42,11 +42,35 @@ impl Drop for Follower {
     }
 }
 
+impl Cluster {
+    /// Expects a command to be refused, and returns the moment that it offers, with its whole complaint.
+    #[track_caller]
+    pub(super) fn offer(&self, line: &str) -> (Timestamp, String) {
+        let (code, complaint) = self.run(line).unwrap_err();
+        assert_eq!(code, NO, "{complaint}");
+        let (_, rest) = complaint.split_once("give --at ").expect(&complaint);
+        let digits = rest.split(|it: char| !it.is_ascii_digit()).next().unwrap();
+        (Timestamp(digits.parse().unwrap()), complaint)
+    }
+}
+
 /// A standby that has this backup, and no follower.
 fn standby_at(place: &Path, backup: Timestamp) -> Cluster {
     let standby = Cluster::empty(1, Options::default());
     Follower::start(&standby, place).reaches(backup);
     standby
+}
+
+/// Promotes a standby as after a disaster: it must first refuse, and offer this moment.
+#[track_caller]
+fn promote_at(standby: &Cluster, at: Timestamp, flags: &str) -> Value {
+    let (offered, complaint) = standby.offer("restore --promote");
+    assert!(offered == at && complaint.contains("send again"), "{complaint}");
+    standby.run(format!("restore --promote --at {at} {flags}").trim_end()).unwrap()
+}
+
+fn manifest(place: &Path, backup: Timestamp) -> PathBuf {
+    place.join(format!("{backup}/manifest.json"))
 }
 
 fn pay(source: &Cluster, amount: i64, flags: &[&str], place: &Path) -> Timestamp {
@@ -93,7 +117,7 @@ fn a_standby_takes_each_layer_and_serves_nothing_until_it_is_promoted() {
     }
 
     let last = pay(&source, 100, &["--incremental"], place);
-    let promoted = standby.run("restore --promote").unwrap();
+    let promoted = promote_at(&standby, last, "");
     assert_eq!((timestamp(&promoted), &promoted["final"]), (last, &json!(false)));
     assert!(follower.0.wait().unwrap().success());
     assert_eq!(standby.connect().books(last), old.books(last));
@@ -120,8 +144,7 @@ fn a_key_that_was_deleted_with_no_trace_in_any_backup_leaves_the_standby() {
     while read().is_ok() {
         sleep(retention / 4);
     }
-    source.back_up(&["--incremental"], place.path());
-    standby.run("restore --promote").unwrap();
+    promote_at(&standby, source.back_up(&["--incremental"], place.path()), "");
     assert_eq!(keys(&standby, ["a", "b", "c"]), ["1", "2", "none"]);
 }
 
@@ -139,7 +162,7 @@ fn a_standby_goes_on_from_a_full_backup_once_the_layers_that_it_lacks_are_lost()
         fs::remove_dir_all(place.join(backup.to_string())).unwrap();
     }
     Follower::start(&standby, place).reaches(full);
-    standby.run("restore --promote").unwrap();
+    promote_at(&standby, full, "");
     assert_eq!(standby.connect().books(full), old.books(full));
     assert_eq!(keys(&standby, ["a", "b"]), ["none", "1"]);
 }
@@ -149,8 +172,8 @@ fn a_promotion_passes_over_no_bad_layer_unless_it_is_given_a_moment() {
     let (source, place) = (Cluster::start(1), tempfile::tempdir().unwrap());
     let place = place.path();
     let first = source.back_up(&[], place);
+    let standby = standby_at(place, first);
     let good = pay(&source, 1, &["--incremental"], place);
-    let standby = standby_at(place, good);
     let bad = pay(&source, 10, &["--incremental"], place);
     pay(&source, 100, &["--incremental"], place);
 
@@ -159,7 +182,7 @@ fn a_promotion_passes_over_no_bad_layer_unless_it_is_given_a_moment() {
     refuses(&standby, "restore --promote", &way_out);
     fs::remove_dir_all(place.join(bad.to_string())).unwrap();
     refuses(&standby, "restore --promote", &way_out);
-    refuses(&standby, &format!("restore --promote --at {first}"), "an earlier moment");
+    refuses(&standby, &format!("restore --promote --at {}", first.previous()), "an earlier moment");
     send_once(&standby.node(1), "GET", "/v1/accounts/2", "").problem(503, "unavailable");
 
     standby.run(&format!("restore --promote --at {good}")).unwrap();
@@ -173,7 +196,8 @@ fn a_standby_takes_no_backup_of_other_books_or_of_a_fork_of_its_own() {
     source.back_up(&[], place.path());
     let fork = Cluster::empty(1, Options::default());
     fork.command(&["restore", "--from"], place.path()).unwrap();
-    let standby = standby_at(place.path(), pay(&source, 1, &["--incremental"], place.path()));
+    let last = pay(&source, 1, &["--incremental"], place.path());
+    let standby = standby_at(place.path(), last);
     pay(&fork, 10, &[], of_fork.path());
     Cluster::start(1).back_up(&[], of_stranger.path());
 
@@ -183,7 +207,7 @@ fn a_standby_takes_no_backup_of_other_books_or_of_a_fork_of_its_own() {
             refuses(&standby, &line, "other books");
         }
     }
-    standby.run("restore --promote").unwrap();
+    promote_at(&standby, last, "");
     assert_eq!(standby.balance(300), "1");
 }
 
@@ -227,7 +251,8 @@ fn only_a_promotion_takes_over_tokens_and_none_that_was_revoked_or_is_an_admins(
     let mut follower = Follower::start(&standby, place.path());
     source.run("token revoke gone").unwrap();
     let till = create(&source, "till --role app --expires 30days");
-    follower.reaches(source.back_up(&["--incremental"], place.path()));
+    let last = source.back_up(&["--incremental"], place.path());
+    follower.reaches(last);
     let late = create(&source, "late --role app");
     let works =
         |cluster: &Cluster, token: &str| match cluster.run(&format!("balance 1 --token {token}")) {
@@ -236,7 +261,8 @@ fn only_a_promotion_takes_over_tokens_and_none_that_was_revoked_or_is_an_admins(
         };
     assert!(!works(&standby, &till));
 
-    let listed = standby.run("restore --promote").unwrap()["tokens"].take();
+    refuses(&standby, &format!("restore --promote --at {last}"), "--take-tokens or --no-tokens");
+    let listed = promote_at(&standby, last, "--take-tokens")["tokens"].take();
     let taken = |name: &str| {
         let found = listed.as_array().unwrap().iter().find(|it| it["name"] == name);
         found.map(|it| it["taken_over"] == true)
@@ -252,7 +278,107 @@ fn only_a_promotion_takes_over_tokens_and_none_that_was_revoked_or_is_an_admins(
     assert_eq!(entry_of_till(&standby), entry_of_till(&source));
 
     standby.run("token revoke till").unwrap();
-    standby.run("restore --promote").unwrap();
+    standby.run("restore --promote --take-tokens").unwrap();
     restored.command(&["restore", "--from"], place.path()).unwrap();
     assert_eq!([&standby, &restored].map(entry_of_till), [Value::Null, Value::Null]);
+}
+
+#[test]
+fn a_promotion_takes_tokens_only_from_the_newest_layer_and_unasked_only_from_a_final_one() {
+    let secure = || Cluster::empty(1, Options { secure: true, ..Options::default() });
+    let (source, place) = (secure(), tempfile::tempdir().unwrap());
+    source.run("account open 1").unwrap();
+    for name in ["leaked", "till"] {
+        source.run(&format!("token create {name} --role app")).unwrap();
+    }
+    let (place, full) = (place.path(), source.back_up(&[], place.path()));
+    let [earlier, declined, bare, planned] = [(); 4].map(|()| secure());
+    for standby in [&earlier, &declined, &bare, &planned] {
+        Follower::start(standby, place).reaches(full);
+    }
+    source.run("token revoke leaked").unwrap();
+    let last = source.back_up(&["--incremental"], place);
+    let has = |standby: &Cluster| {
+        let tokens = standby.run("token list").unwrap()["tokens"].take();
+        ["leaked", "till"]
+            .map(|name| tokens.as_array().unwrap().iter().any(|it| it["name"] == name))
+    };
+
+    earlier.run(&format!("restore --promote --at {full} --take-tokens")).unwrap();
+    promote_at(&declined, last, "--no-tokens");
+    assert_eq!([&earlier, &declined].map(has), [[false, true], [false, false]]);
+
+    rewrite(place, last, |it| drop(it.as_object_mut().unwrap().remove("tokens")));
+    promote_at(&bare, last, "--take-tokens");
+    source.back_up(&["--final"], place);
+    planned.run("restore --promote").unwrap();
+    assert_eq!([&bare, &planned].map(has), [[false, false], [false, true]]);
+}
+
+#[test]
+fn a_standby_that_has_a_successors_layer_opens_as_its_child_with_no_place() {
+    let (source, place) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let standby = Cluster::empty(1, Options::default());
+    standby.run("upgrade finalize").unwrap();
+    source.back_up(&["--final"], place.path());
+    let mut follower = Follower::start(&standby, place.path());
+    let [successor, restored] = [(); 2].map(|()| Cluster::empty(1, Options::default()));
+    successor.command(&["restore", "--from"], place.path()).unwrap();
+    let last = pay(&successor, 1, &["--incremental"], place.path());
+    follower.reaches(last);
+    restored.command(&["restore", "--from"], place.path()).unwrap();
+
+    fs::write(manifest(place.path(), last), "rotten").unwrap();
+    assert_eq!(standby.offer("restore --promote").0, last);
+    place.close().unwrap();
+    assert_eq!(promote_at(&standby, last, "")["final"], false);
+    assert_eq!(standby.balance(300), "1");
+    let ancestors = |cluster: &Cluster| {
+        Vec::from_iter(cluster.connect().ask(async |it| it.history().await).ancestors())
+    };
+    assert_eq!((ancestors(&standby), ancestors(&standby).len()), (ancestors(&restored), 2));
+}
+
+#[test]
+fn a_second_promotion_says_the_same_once_the_sources_backups_are_gone() {
+    let (source, place) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let standby = standby_at(place.path(), source.back_up(&[], place.path()));
+    standby.run("upgrade finalize").unwrap();
+    source.back_up(&["--final"], place.path());
+    let first = standby.run("restore --promote").unwrap();
+    assert_eq!((&first["final"], &first["send_again_after"]), (&json!(true), &Value::Null));
+
+    let full = place.path().join(standby.back_up(&[], place.path()).to_string());
+    for folder in fs::read_dir(place.path()).unwrap().map(|it| it.unwrap().path()) {
+        if folder != full {
+            fs::remove_dir_all(folder).unwrap();
+        }
+    }
+    let second = standby.run("restore --promote").unwrap();
+    for field in ["timestamp", "backup", "final", "send_again_after"] {
+        assert_eq!(second[field], first[field], "{field}");
+    }
+}
+
+#[test]
+fn no_standby_takes_a_fenced_source_over_its_successor() {
+    let [first, place, aside] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let (source, successor) = (Cluster::start(1), Cluster::empty(1, Options::default()));
+    source.back_up(&["--final"], first.path());
+    successor.command(&["restore", "--from"], first.path()).unwrap();
+    let (place, saved) = (place.path(), pay(&successor, 1, &[], place.path()));
+    // The source can no more tell whose an unfinished backup is than see one that is set aside.
+    let (folder, aside) = (place.join(saved.to_string()), aside.path().join("it"));
+    fs::rename(&folder, &aside).unwrap();
+    let early = standby_at(place, source.back_up(&[], place));
+    fs::rename(&aside, &folder).unwrap();
+
+    refuses(
+        &early,
+        "restore --promote",
+        &format!("backup {saved} there is of a cluster that went on"),
+    );
+    let late = standby_at(place, saved);
+    promote_at(&late, saved, "");
+    assert_eq!(late.balance(300), "1");
 }

@@ -1,0 +1,206 @@
+use std::fs;
+
+use tally_types::{FORMATS, Gap, NameHash};
+
+use super::*;
+use crate::manifest::LastWrite;
+
+const NEVER: u64 = u64::MAX;
+
+struct Silent;
+
+impl Progress for Silent {
+    fn begin(&self, _: &'static str, _: u64) {}
+    fn advance(&self, _: u64, _: u64) {}
+}
+
+/// A full backup of books that began at 1.
+fn backup(cluster: &str, timestamp: u64, last_write: u64) -> Manifest {
+    Manifest {
+        format: FORMATS.newest,
+        timestamp: Timestamp(timestamp),
+        cluster: Some(cluster.into()),
+        began: Timestamp(1),
+        checksum: 7,
+        last_write: Some(LastWrite { timestamp: Timestamp(last_write), key: String::new() }),
+        ..Manifest::default()
+    }
+}
+
+fn empty(cluster: &str, timestamp: u64, began: u64) -> Manifest {
+    let began = Timestamp(began);
+    Manifest { began, checksum: 0, last_write: None, ..backup(cluster, timestamp, 0) }
+}
+
+impl Manifest {
+    fn child_of(mut self, parent: &str, intact_through: u64, resumed: u64) -> Self {
+        let (intact_through, resumed) = (Timestamp(intact_through), Timestamp(resumed));
+        self.gaps = Gap { intact_through, resumed, parent: NameHash::of(parent) }.after(&self.gaps);
+        self
+    }
+
+    fn on(self, base: u64) -> Self {
+        Self { base: Some(Timestamp(base)), ..self }
+    }
+
+    fn fenced(self) -> Self {
+        Self { is_final: true, ..self }
+    }
+}
+
+fn catalog(backups: impl IntoIterator<Item = Manifest>) -> Catalog {
+    let saved = backups.into_iter().map(|it| (it.timestamp, it.into())).collect();
+    Catalog { saved, ..Catalog::default() }
+}
+
+impl Catalog {
+    fn chosen(&self, at: Option<u64>) -> Result<u64> {
+        self.choose(at.map(Timestamp)).map(|it| it.timestamp.0)
+    }
+
+    fn admits(&self, cluster: Manifest) -> bool {
+        self.admit(&Manifest { timestamp: Timestamp::MAX, ..cluster }).is_ok()
+    }
+}
+
+#[test]
+fn no_empty_backup_of_another_cluster_hides_the_books() {
+    let place = catalog([empty("new", 20, 10), backup("old", 30, 25), empty("new", 40, 10)]);
+    for at in [None, Some(5), Some(15)] {
+        assert_eq!(place.chosen(at).unwrap(), 30, "{at:?}");
+    }
+    assert!(matches!(place.chosen(Some(35)), Err(Error::BeyondBackups(Timestamp(30)))));
+    assert_eq!(catalog([empty("new", 20, 10)]).chosen(None).unwrap(), 20);
+    let own = catalog([empty("old", 20, 1), backup("old", 30, 25)]);
+    assert_eq!([Some(15), None].map(|at| own.chosen(at).unwrap()), [20, 30]);
+}
+
+#[test]
+fn a_successor_is_chosen_over_a_later_backup_of_its_fenced_source() {
+    let successor = || backup("new", 90, 85).child_of("old", 50, 60);
+    let place = catalog([successor(), backup("old", 100, 40).fenced()]);
+    assert_eq!([None, Some(70)].map(|at| place.chosen(at).unwrap()), [90, 90]);
+    assert!(place.chosen(Some(95)).is_err(), "only the source reaches it, and lacks a write");
+    assert_eq!(place.chosen(Some(100)).unwrap(), 100);
+    assert!(place.admits(successor()) && !place.admits(backup("old", 0, 40)));
+    assert_eq!(place.line_to(&successor()).0.len(), 1, "a follower could fall back to the source");
+}
+
+#[test]
+fn a_copy_that_lacks_a_write_is_neither_saved_nor_chosen() {
+    let copy = || backup("copy", 90, 80).child_of("real", 50, 60);
+    let real = || [backup("real", 50, 45), backup("real", 70, 55).on(50)];
+    assert!(!catalog(real()).admits(copy()));
+
+    let place = catalog(real().into_iter().chain([copy()]));
+    assert!(matches!(place.chosen(None), Err(Error::Forked(Timestamp(90), Timestamp(70)))));
+    assert!(matches!(place.chosen(Some(65)), Err(Error::Forked(..))));
+    for (at, expected) in [(70, 70), (90, 90), (40, 50), (57, 70), (80, 90)] {
+        assert_eq!(place.chosen(Some(at)).unwrap(), expected, "{at}");
+    }
+}
+
+#[test]
+fn two_children_of_one_backup_are_a_fork_and_a_grandchild_is_none() {
+    let child = |name, at| backup(name, at, at - 1).child_of("root", 50, 60);
+    let forked = catalog([backup("root", 50, 45), child("a", 70), child("b", 80)]);
+    assert!(matches!(forked.chosen(None), Err(Error::Forked(..))));
+    let grandchild = child("c", 100).child_of("a", 70, 90);
+    let straight = catalog([backup("root", 50, 45), child("a", 70), grandchild]);
+    assert_eq!(straight.chosen(None).unwrap(), 100);
+}
+
+#[test]
+fn a_layer_on_a_parents_backup_proves_more_than_the_gap() {
+    let moved = |at| backup("moved", at, 75).child_of("old", 30, 60);
+    let place = catalog([backup("old", 50, 45), moved(80).on(50), moved(90)]);
+    assert_eq!(place.chosen(None).unwrap(), 90);
+    assert!(place.admits(moved(80)));
+    assert!(catalog([backup("old", 50, 45), moved(90)]).chosen(None).is_err());
+}
+
+#[test]
+fn a_restore_by_the_first_release_counts_as_a_descent() {
+    let first = |name, at| Manifest { format: 9, last_write: None, ..backup(name, at, 0) };
+    let upgraded = backup("b", 90, 80).child_of("", 50, 60);
+    assert_eq!(catalog([first("a", 50), first("b", 70)]).chosen(None).unwrap(), 70);
+    assert_eq!(catalog([first("a", 50), first("b", 70), upgraded]).chosen(None).unwrap(), 90);
+}
+
+#[test]
+fn a_shut_clusters_backup_is_the_last_choice_after_its_cut() {
+    let salvage = || backup("shut", 20, 18).child_of("old", 10, NEVER);
+    let place = catalog([salvage(), backup("old", 30, 25)]);
+    assert_eq!([None, Some(15), Some(10)].map(|at| place.chosen(at).unwrap()), [30, 30, 20]);
+    assert_eq!(catalog([salvage()]).chosen(Some(15)).unwrap(), 20);
+    assert!(!catalog([backup("old", 15, 12)]).admits(salvage()));
+}
+
+#[test]
+fn a_salvage_vouches_for_its_cut_and_no_standby_takes_it() {
+    let salvage = backup("shut", 20, 18).child_of("old", 10, NEVER);
+    let (at, cut) = (salvage.timestamp, Timestamp(10));
+    let origin = salvage.origin(at);
+    assert_eq!((origin.vouches_for(at), origin.lacks_after(at)), (cut, Some(cut)));
+
+    let place = catalog([backup("old", 8, 7), salvage.on(8)]);
+    assert_eq!(place.chosen(None).unwrap(), 20);
+    let for_standby = place.for_standby(Contents::Blank);
+    assert_eq!(for_standby.chosen(None).unwrap(), 8);
+    assert!(for_standby.chosen(Some(20)).is_err());
+}
+
+#[test]
+fn a_gap_is_to_be_sent_again_until_something_has_been_written_after_it() {
+    let lacks_after = |last_write, at| {
+        let (backup, at) = (backup("new", 90, last_write).child_of("old", 50, 60), Timestamp(at));
+        backup.origin(at).lacks_after(at).unwrap().0
+    };
+    assert_eq!([lacks_after(55, 90), lacks_after(70, 58)], [50, 50]);
+    assert_eq!([lacks_after(70, 90), lacks_after(70, 40)], [90, 40]);
+}
+
+/// How many doubts there are about the choice, with these files beside the backups.
+async fn doubts(backups: &[Manifest], files: &[&str]) -> usize {
+    let place = tempfile::tempdir().unwrap();
+    let repository = Repository::open(place.path().to_str().unwrap()).unwrap();
+    for backup in backups {
+        repository.write(&Manifest::name(backup.timestamp), backup.encode()).await.unwrap();
+    }
+    for file in files.iter().map(|file| place.path().join(file)) {
+        fs::create_dir_all(file.parent().unwrap()).unwrap();
+        fs::write(file, "").unwrap();
+    }
+    let catalog = Catalog::read(&repository).await.unwrap();
+    let top = catalog.choose(None).unwrap();
+    catalog.doubts(&repository, top, Patience::None, &Silent).await.unwrap().len()
+}
+
+#[tokio::test]
+async fn a_folder_that_has_become_a_file_is_not_passed_over() {
+    for (file, expected) in [("notes.txt", 0), ("1", 0), ("30", 1)] {
+        assert_eq!(doubts(&[backup("a", 20, 15)], &[file]).await, expected, "{file}");
+    }
+}
+
+#[tokio::test]
+async fn only_a_later_folder_that_says_that_it_failed_is_passed_over() {
+    let place = [backup("a", 20, 15)];
+    for file in ["30/claim-00-follower", "30/claim-00", "30/00000000.part", "30/manifest.json"] {
+        assert_eq!(doubts(&place, &[file]).await, 1, "{file}");
+    }
+    assert_eq!(doubts(&place, &["30/claim-00", "30/abandoned", "10/00000000.part"]).await, 0);
+}
+
+#[tokio::test]
+async fn a_final_backup_hides_no_lost_manifest_from_after_its_seal() {
+    let place = [backup("a", 20, 15), backup("a", 40, 15).on(20).fenced()];
+    for (file, expected) in [
+        ("30/manifest.json", 1),
+        ("30/00000000.part", 1),
+        ("30/claim-00-follower", 0),
+        ("18/manifest.json", 0),
+    ] {
+        assert_eq!(doubts(&place, &[file]).await, expected, "{file}");
+    }
+}
