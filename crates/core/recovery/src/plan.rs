@@ -4,6 +4,7 @@ mod basis;
 mod cover;
 mod one_stop;
 mod refusal;
+mod restores;
 #[cfg(test)]
 mod tests;
 
@@ -123,6 +124,7 @@ impl Plan {
         let stop = one_stop::end_of_one_stop(inspections).filter(|_| is_from_stop);
         let ranges = pieces.iter().map(|piece| survivors.plan_range(piece, stop, &mut unused_ids));
         let mut ranges = ranges.collect::<Result<Vec<_>, _>>()?;
+        restores::check(&pieces, &ranges, &replicas)?;
 
         // Even if nothing was lost, the old cluster may run on, as it does beside a rehearsal.
         let is_whole = ranges.iter().all(|it| it.lost_after.is_none());

@@ -58,6 +58,17 @@ pub enum Refusal {
         .0.len(), .0[0].start.key
     )]
     NoReplica(Vec<Span>),
+    #[error(
+        "some of the data is only in node {node}'s replica of range {range}, which is from before the end \
+         of a restore or a promotion, and so may lack books of any age. If a node in --lost has a disk \
+         or a copy of one, inspect that too. Otherwise restore a backup into a new cluster"
+    )]
+    BeforeRestore { node: NodeId, range: RangeId },
+    #[error(
+        "these disks have no books at all: they stopped before the cluster's first write, or before a \
+         backup was restored into it. Found a new cluster, and restore a backup if there is one"
+    )]
+    NoBooks,
     #[error("a log that has outlived its replica cannot be replayed: {0}")]
     Orphan(String),
     #[error("node {0} is a voter already, so take it out of --add")]

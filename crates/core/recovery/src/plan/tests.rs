@@ -1,5 +1,6 @@
 mod earlier_plans;
 mod moments;
+mod restores;
 
 use std::{sync::Arc, time::Duration};
 
@@ -36,6 +37,7 @@ fn replica_on(voters: &[u16], id: u64, bounds: &str, generation: u64, end: (u64,
     let mut state = RangeState::first(Descriptor { generation, ..descriptor });
     state.applied = LogPoint { term: end.0, index: end.1 };
     (state.closed, state.high) = (second(end.1), second(end.1 + 1));
+    state.contents = tally_types::Contents::Written;
     Replayed::proven(state)
 }
 
