@@ -1,7 +1,8 @@
 """A read that names no moment must not be `history_changed`, which says that trying again does not help.
 
 A planned switch, as the manual has it. A list of names and an audit with a digest reach the standby just before it
-is promoted. Each may be answered, or be `unavailable`. --control    They are sent after the promotion.
+is promoted. Each may be answered, or be `unavailable`.
+--control    They are sent after the promotion.
 """
 
 import sys

@@ -1,7 +1,8 @@
 """After a blackout, `node presume-lost` must name the voters that have not taken the order, and exit with 5.
 
 Node 1's machine is gone. Node 2 is back with an empty disk, and is the first to run. The order is given before nodes
-3 to 5 are up. --control    Node 2 keeps its disk.
+3 to 5 are up.
+--control    Node 2 keeps its disk.
 """
 
 import shutil

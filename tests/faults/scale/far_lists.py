@@ -11,6 +11,7 @@ tenant     A tenant asks for one transfer with a tag that an outsider has used 3
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 from lab import Lab, broken, holds, transfer, undecided, until
 
@@ -19,8 +20,8 @@ RTT = "2ms" if "--control" in sys.argv else "60ms" if CASE == "thousand" else "1
 
 with Lab("--secure", "--nodes", "3", "--zones", "3", "--memory-mib", "256", "--zone-rtt", RTT) as lab:
 
-    def must(path, body):
-        def done():
+    def must(path: str, body: object) -> Any:
+        def done() -> Any:
             status, reply = lab.call(path, body)
             return status == 200 and all("status" in it for it in reply.get("results", []))
 
@@ -51,11 +52,11 @@ with Lab("--secure", "--nodes", "3", "--zones", "3", "--memory-mib", "256", "--z
         limit = "limit=1000" if CASE == "thousand" else "limit="
         paths = [f"/v1/accounts/1000/holds?{limit}", f"/v1/holds?tag=trip&{limit}"]
 
-    def read(path):
+    def read(path: str) -> Any:
         """What is wrong, if anything."""
         found, cursor = 0, ""
         while True:
-            tries = []
+            tries: list[Any] = []
             while len(tries) < 3:
                 node = 1 + int(lab.range_of(1000)["leader"]) % 3  # Any but the leaseholder.
                 began = time.monotonic()

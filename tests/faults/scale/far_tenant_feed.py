@@ -10,6 +10,7 @@ import os
 import subprocess
 import sys
 import time
+from typing import Any
 
 from lab import BINARY, Lab, broken, holds, undecided, until
 
@@ -19,14 +20,14 @@ LEGS = [{"account": 1, "amount": -1}, {"account": 1000, "amount": -9}, {"account
 
 with Lab("--secure", "--nodes", "3", "--zones", "3", "--memory-mib", "512", "--zone-rtt", RTT) as lab:
 
-    def must(path, body):
-        def done():
+    def must(path: str, body: object) -> Any:
+        def done() -> Any:
             status, reply = lab.call(path, body)
             return status == 200 and all("code" not in it for it in reply["results"])
 
         until(done, 60) or undecided(f"{path} was not carried out")
 
-    def feed(token):
+    def feed(token: str) -> Any:
         """How many payments came, how long that took, and the complaints."""
         env = os.environ | {
             "TALLYDB_ADDRESS": lab.node(2)["grpc"],
