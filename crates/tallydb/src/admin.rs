@@ -428,7 +428,8 @@ impl Verb for Status {
             json["history"] = history.id().into();
             let is_sending =
                 SendingAgain::of(client).is_under_way(&history, Via::RouteBriefly).await;
-            if is_sending == Ok(true) {
+            // Only a cluster with tokens has tenants to refuse.
+            if is_sending == Ok(true) && client.credentials().is_some() {
                 text += "\nA restore or a recovery may have lost accounts, so no id is picked for a tenant. \
                     Once applications have sent everything again, run `tallydb recover finish`.";
             }

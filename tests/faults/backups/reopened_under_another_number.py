@@ -5,7 +5,8 @@
               with the `id` of its first answer. Nobody may get another's money, and the new customer gets in later.
     older     As `tenant`, but the source runs 7d3d3572 (TALLYDB_FORMAT_13), whose numbers are random.
     switch    A planned switch loses nothing, so the tenant's new customer must get in at once.
-    upgrade   7d3d3572 made that switch. New customers must get in after an upgrade, and after its finalization.
+    recovery  Nor does a recovery that keeps every disk.
+    upgrade   7d3d3572 made a switch. New customers must get in after an upgrade, and after its finalization.
 
 With --control each opening is sent again with its `id`, and the new customer comes last.
 """
@@ -83,6 +84,12 @@ with Cluster(OLD) as source, Cluster(OLD if PART == "upgrade" else BINARY) as st
     payments = [transfer(f"top-up-{amount}", 1000, numbers[name], amount) for name, amount in OWED.items()]
     for payment in payments:
         source.ok("/v1/transfers", payment, role=first_token)
+
+    if PART == "recovery":
+        must(source, "lab recover")
+        token = source.token()
+        source.signs_up("newcomer", token) or broken("nothing was lost, and a tenant's new customer is kept out")
+        check_balances(source, token, {**OWED, "newcomer": 0})
 
     if PART in ("switch", "upgrade"):
         must(source, "backup", "--to", place, "--final")
