@@ -156,7 +156,9 @@ impl Repository {
         let is_new_or_gone = files.is_empty()
             && (self.half_written(backup).any(|(name, _)| name.starts_with(CLAIM))
                 || !self.list_from(backup).await?.contains(&backup));
-        Ok(if is_new_or_gone || has(ABANDONED) || has(&Manifest::name(backup)) {
+        // A store may go on listing a file that it has lost.
+        let is_finished = has(&Manifest::name(backup)) && self.manifest(backup).await?.is_some();
+        Ok(if is_new_or_gone || is_finished || has(ABANDONED) {
             Folder::NotSaved
         } else if files.iter().any(|name| name.contains(CLAIM)) {
             Folder::Claimed { is_follower: has(FOLLOWER) }

@@ -204,3 +204,26 @@ async fn a_final_backup_hides_no_lost_manifest_from_after_its_seal() {
         assert_eq!(doubts(&place, &[file]).await, expected, "{file}");
     }
 }
+
+#[tokio::test]
+async fn a_layer_that_was_under_way_leaves_no_doubt_once_it_is_saved_or_stopped() {
+    for is_saved in [true, false] {
+        let place = tempfile::tempdir().unwrap();
+        let repository = Repository::open(place.path().to_str().unwrap()).unwrap();
+        let save = async |it: Manifest| {
+            repository.write(&Manifest::name(it.timestamp), it.encode()).await.unwrap();
+        };
+        save(backup("a", 20, 15)).await;
+        repository.claim(Timestamp(30), true).await.unwrap().unwrap();
+        let catalog = Catalog::read(&repository).await.unwrap();
+        let top = catalog.choose(None).unwrap();
+        let doubts = async |patience| catalog.doubts(&repository, top, patience, &Silent).await;
+        assert_eq!(doubts(Patience::None).await.unwrap().len(), 1);
+
+        match is_saved {
+            true => save(backup("a", 30, 25).on(20)).await,
+            false => repository.abandon_dropped().await,
+        }
+        assert_eq!(doubts(Patience::Waits).await.unwrap(), [""; 0]);
+    }
+}
