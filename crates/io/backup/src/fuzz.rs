@@ -28,8 +28,11 @@ use crate::{
 
 const DECLINED: Outcome = Outcome::Refused { op: 0, why: Refusal::BelowMinimum };
 
-/// Each manifest of a fixture, and each of its parts with the bytes of its file.
-fn unpack(fixture: &str) -> (Vec<(Timestamp, Vec<u8>)>, Vec<(Part, Vec<u8>)>) {
+/// Some things, each with the bytes of its file.
+type Files<T> = Vec<(T, Vec<u8>)>;
+
+/// The manifests of a fixture, and their parts.
+fn unpack(fixture: &str) -> (Files<Timestamp>, Files<Part>) {
     let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../tests/formats/fixtures");
     let (dir, mut tar) = (tempfile::tempdir().unwrap(), Command::new("tar"));
     tar.args(["--extract", "--file"]).arg(fixtures.join(format!("{fixture}.tar.xz")));
