@@ -72,6 +72,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [archive.md](archive.md): moving old history to Parquet files, and remembering its ids
 - [archived-reads.md](archived-reads.md): decoding one account's rows of a file, and a library that was never optimised
 - [storage-engine.md](storage-engine.md): RocksDB, sorted batches and tiers, which they replaced
+- [withdrawing-trust.md](withdrawing-trust.md): ending open connections, keys and sessions, and whose clock ends a token
 - [token-lives.md](token-lives.md): tokens that expire, and rotation with an overlap
 - [active-format.md](active-format.md): one active format, which an operator finalizes, so that upgrades roll and can go back
 - [formats.md](formats.md): format tags, conversion as values are read, fixtures and generated specimens

@@ -200,6 +200,10 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [449](bug-449-console-hot-accounts.md): the console showed a tenant other tenants' hot accounts
 - [458 and 463](bug-458-expired-certificate.md): certificates were read only at a start
 - [462, 464 and 465](bug-462-pem-files.md): certificates that are taken now, and fail later
+- [950 and 1150 to 1152](bug-950-old-authority-stays-in.md): connections and keys outlasted their certificates
+- [951 and 952](bug-951-tokens-by-a-wrong-clock.md): tokens went by one node's wrong clock
+- [953 and 1153](bug-953-revoked-sql-sessions.md): a revoked token's sessions and connections kept their room
+- [954 and 1154](bug-954-renewal-for-other-hosts.md): a renewed certificate could lack the host that is dialled
 
 ## Lost disks, founding and recovery
 

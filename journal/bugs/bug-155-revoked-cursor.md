@@ -26,6 +26,6 @@ A long result makes one small scan a second on a secure cluster. While the last 
 
 On a real node, a cursor and a suspended portal were refused after a revocation, and a rollback to a savepoint did not bring the portal back. A slow `COPY` of a sort or of groups was cut off.
 But a window over a whole table, or the unmatched rows of a `LEFT JOIN`, came as one batch. A slow `COPY` or `SELECT` of those read all 100,000 rows, after a pause of 5 s.
-A batch now goes out in pieces of 1,024 rows: `a_large_batch_goes_out_in_pieces_so_that_the_token_is_checked_between_them`.
+A batch now goes out in pieces of 1,024 rows: `a_large_batch_goes_out_in_pieces_so_that_its_session_can_end_between_them`.
 
 With that change, on a real node, the slow `COPY` and `SELECT` of the window and of the join were cut off after 10,240 rows, as a sort is.

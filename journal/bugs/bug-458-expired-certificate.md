@@ -11,6 +11,6 @@ The node hands its own identity to the SQL process with each connection, in a fi
 | Polling | SIGHUP or inotify | Nothing signals a pod when its secret changes, and a directory that is swapped loses its watch |
 | New files must trust the certificate in use, and the old authorities the new one | Taking any sound set | Files used to wait for a restart, one zone at a time. Now a mistake would reach every node at once, and show only as connections broke |
 | An identity with each SQL connection | A new SQL process at each renewal | The old one would keep its sessions, so two would share one folder for spills, and a cancel would reach the wrong one |
-| An expired node keeps its leases | Shedding them | Certificates that were issued together expire together, and open connections still work |
+| An expired node keeps its leases | Shedding them | Certificates that were issued together expire together, and open connections still worked. Since [bug 1150](bug-950-old-authority-stays-in.md) they end |
 
 **Tests.** `new_files_are_taken_only_if_they_are_sound_and_leave_no_step_out`, `an_expired_certificate_shows_until_a_new_one_is_taken_without_a_restart` and `sql_serves_with_the_certificates_that_its_node_has_and_not_with_those_it_refused`.

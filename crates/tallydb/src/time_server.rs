@@ -74,7 +74,8 @@ enum Kind {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let identity = args.certs.as_ref().map(|dir| Identity::watch(dir, Subject::TimeServer));
+    let identity =
+        args.certs.as_ref().map(|dir| Identity::watch(dir, Subject::TimeServer, Vec::new()));
     let identity = identity.transpose()?;
     let source = args.source(identity.as_ref())?;
     let socket = if args.socket_on_stdin {

@@ -162,7 +162,11 @@ async fn ask<T>(
         for address in addresses {
             let Ok(channel) = grpc::channel(address, client.credentials()).await else { continue };
             match answer(call(TokensClient::new(channel)).await) {
-                Err(error) if error.downcast_ref() == Some(&Error::Unavailable) => {}
+                Err(error)
+                    if matches!(
+                        error.downcast_ref(),
+                        Some(Error::Unavailable | Error::ClockUncertain)
+                    ) => {}
                 result => return Some(result),
             }
         }

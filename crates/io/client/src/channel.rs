@@ -2,8 +2,9 @@
 
 use std::{io, net::SocketAddr, os::fd::AsRawFd, time::Duration};
 
+use futures::TryFutureExt;
 use hyper_util::rt::TokioIo;
-use tally_security::TlsMismatch;
+use tally_security::{ServerName, TlsMismatch, host_of};
 use tally_system::resolver::resolve;
 use tally_types::{FORMATS, NodeId};
 use tokio::{
@@ -14,7 +15,7 @@ use tonic::{
     Request, Status,
     metadata::{AsciiMetadataValue, BinaryMetadataValue, MetadataMap},
     service::{Interceptor, interceptor::InterceptedService},
-    transport::{self, Certificate, ClientTlsConfig, Endpoint},
+    transport::{self, Endpoint},
 };
 
 use crate::{Credentials, grpc::WINDOW_BYTES};
@@ -94,31 +95,35 @@ pub(crate) fn stated_node(headers: &MetadataMap) -> Option<NodeId> {
 
 /// Connects to the node at `address`: over TLS, and only so, if there are `credentials`.
 pub async fn channel(address: &str, credentials: Option<&Credentials>) -> Result<Channel, Trouble> {
-    let scheme = if credentials.is_some() { "https" } else { "http" };
     // Ahead of the time limit on connecting, which then finds the answer kept.
     look_up(address, credentials).await?;
     let target = host_and_port(address, credentials);
-    let mut endpoint = Endpoint::from_shared(format!("{scheme}://{}", without_scheme(address)))?
+    // tonic's own TLS would check a certificate only once, so it is not told of this.
+    let endpoint = Endpoint::from_shared(format!("http://{}", without_scheme(address)))?
         .connect_timeout(CONNECT_TIMEOUT)
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES)
         // The router notices silence much sooner. This only replaces a connection that is dead.
         .http2_keep_alive_interval(Duration::from_secs(2))
         .keep_alive_timeout(Duration::from_secs(8));
-    let mut bearer = None;
-    let host = endpoint.uri().host().unwrap_or_default().trim_matches(['[', ']']).to_owned();
-    if let Some(credentials @ Credentials { token, .. }) = credentials {
-        let authorities = Certificate::from_pem(credentials.authorities()?);
-        let tls = ClientTlsConfig::new().ca_certificate(authorities);
-        let tls = tls.domain_name(&host).timeout(CONNECT_TIMEOUT);
-        endpoint = endpoint.tls_config(tls).map_err(|_| TlsMismatch::Malformed)?;
-        // No real token is unfit for a header, so the node may as well refuse this one.
-        let value = token.bearer().parse().unwrap_or(AsciiMetadataValue::from_static("Bearer ?"));
-        bearer.insert(value).set_sensitive(true);
-    }
-    let connector = tower::service_fn(move |_| connect(target.clone()));
+    let Some(Credentials { ca, token }) = credentials else {
+        let connector = tower::service_fn(move |_| connect(target.clone()).map_ok(TokioIo::new));
+        let channel = endpoint.connect_with_connector(connector).await?;
+        return Ok(InterceptedService::new(channel, Bearer(None)));
+    };
+    ca.check()?;
+    let host = ServerName::try_from(host_of(&target).to_owned()).or(Err(TlsMismatch::Malformed))?;
+    let endpoint = endpoint.origin(format!("https://{}", without_scheme(address)).parse()?);
+    let trust = ca.clone();
+    let connector = tower::service_fn(move |_| {
+        let (trust, host, socket) = (trust.clone(), host.clone(), connect(target.clone()));
+        async move { trust.connect(host, "h2", socket.await?).await.map(TokioIo::new) }
+    });
+    // No real token is unfit for a header, so the node may as well refuse this one.
+    let mut bearer = token.bearer().parse().unwrap_or(AsciiMetadataValue::from_static("Bearer ?"));
+    bearer.set_sensitive(true);
     match endpoint.connect_with_connector(connector).await {
-        Ok(channel) => Ok(InterceptedService::new(channel, Bearer(bearer))),
+        Ok(channel) => Ok(InterceptedService::new(channel, Bearer(Some(bearer)))),
         Err(error) => Err(TlsMismatch::behind(&error).map_or(error.into(), Trouble::from)),
     }
 }
@@ -159,10 +164,10 @@ pub(crate) async fn speaks_tls(address: &str) -> io::Result<bool> {
     Ok(socket.read_u8().await? == ALERT)
 }
 
-async fn connect(address: String) -> io::Result<TokioIo<TcpStream>> {
+async fn connect(address: String) -> io::Result<TcpStream> {
     let socket = TcpStream::connect(&resolve(&address).await?[..]).await?;
     tune_for_latency(&socket, QUICK_RESEND)?;
-    Ok(TokioIo::new(socket))
+    Ok(socket)
 }
 
 /// TCP's least retransmission timeout between TallyDB's own programs. Linux's is 200 ms, which every

@@ -116,7 +116,8 @@ impl ConnectError {
     }
 }
 
-fn denial(status: &Status) -> Option<Denial> {
+/// Why a node turned a client away, if that is what `status` says.
+pub fn denial(status: &Status) -> Option<Denial> {
     match status.code() {
         Code::Unauthenticated => Some(Denial::Unauthenticated),
         Code::PermissionDenied => Some(Denial::Forbidden),

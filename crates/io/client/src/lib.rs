@@ -121,6 +121,6 @@ pub use tally_ledger::{
     TrialBalance,
 };
 pub use tally_routing::Counters;
-pub use tally_security::{Credentials, Token};
+pub use tally_security::{Credentials, Token, Trust};
 pub use tally_types::{Denial, Duty, Fenced, History, NodeId, RangeId, Timestamp, When};
 pub use transaction::{Runtime, Transaction, Unfinished};

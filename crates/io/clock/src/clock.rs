@@ -16,7 +16,7 @@ use tally_types::{Interval, NodeId, Now};
 
 use crate::{
     Drift, Reference, Sample, Step, Tracker,
-    keys::{self, Key},
+    keys::{self, FetchedKey, Key},
     packet::{Request, Response},
     uptime,
 };
@@ -182,7 +182,7 @@ struct Link {
     /// Dropped on any failure, so that the name is looked up again, and a new key is got.
     socket: Option<UdpSocket>,
     identity: Option<Identity>,
-    key: Option<Key>,
+    key: Option<FetchedKey>,
 }
 
 impl Link {
@@ -209,7 +209,8 @@ impl Link {
     fn exchange(&mut self, socket: UdpSocket) -> io::Result<Sample> {
         let nonce = rand::random();
         let mut request = Request { nonce, node: self.node }.encode();
-        if let Some(key) = &self.key {
+        let key = self.key.as_mut().map(FetchedKey::get).transpose()?;
+        if let Some(key) = key {
             request = key.sign(request);
         }
         let sent = uptime();
@@ -219,7 +220,7 @@ impl Link {
             let length = socket.recv(&mut buffer)?;
             let received = uptime();
             let datagram = &buffer[..length];
-            let packet = self.key.as_ref().map_or(Some(datagram), |key| key.open(datagram));
+            let packet = key.map_or(Some(datagram), |key| key.open(datagram));
             if let Some(answer) = packet.and_then(Response::decode).filter(|it| it.nonce == nonce) {
                 self.socket = Some(socket);
                 return Ok(Sample { sent, received, interval: answer.interval });
@@ -230,10 +231,12 @@ impl Link {
 
     fn connect(&mut self, server: SocketAddr) -> io::Result<UdpSocket> {
         if let Some(identity) = &self.identity {
-            // The old key is as good as ever, unless the server has restarted.
-            let key = Key::fetch(&self.address, server, identity)
-                .or_else(|error| self.key.clone().ok_or(error));
-            self.key = Some(key?);
+            match Key::fetch(&self.address, server, identity) {
+                Ok(key) => self.key = Some(key),
+                // The old key may be as good as ever.
+                Err(_) if self.key.as_mut().is_some_and(|key| key.get().is_ok()) => {}
+                Err(error) => return Err(error),
+            }
         }
         let any: IpAddr = if server.is_ipv4() {
             Ipv4Addr::UNSPECIFIED.into()

@@ -23,7 +23,7 @@ impl Drift {
     pub const USUAL: Self = Self { max_ppm: 200, silence_ppm: 0 };
 
     /// Carries an interval forward by `elapsed` on the local oscillator.
-    pub(crate) fn advance(self, interval: Interval, elapsed: Duration) -> Interval {
+    pub fn advance(self, interval: Interval, elapsed: Duration) -> Interval {
         let slack = share(elapsed, self.max_ppm);
         Interval {
             earliest: interval.earliest + elapsed - slack,

@@ -83,6 +83,35 @@ fn time_flows_only_from_a_certified_server_to_a_certified_client() {
     }
 }
 
+/// Bug 1151.
+#[test]
+fn a_key_ends_when_either_end_drops_the_others_authority() {
+    for is_dropped_by_server in [false, true] {
+        let (ours, theirs) = (Cluster::new(), Cluster::new());
+        let server = ours.identity(Subject::TimeServer, "127.0.0.1");
+        let node = ours.identity(Subject::Node(NODE), "127.0.0.1");
+        let clock =
+            Clock::start_as(NODE, &config(serve(Some(server.clone()))), Some(&node)).unwrap();
+        let becomes = |is_answering| {
+            (0..6000).any(|_| {
+                thread::sleep(Duration::from_millis(10));
+                clock.sources()[0].1 == is_answering
+            })
+        };
+        assert!(becomes(true));
+
+        let trust = if is_dropped_by_server { server.trust() } else { node.trust() };
+        let before = trust.pem();
+        trust.replace(&theirs.identity(Subject::TimeServer, "far").trust().pem());
+        thread::sleep(A_WHILE);
+        assert!(becomes(false));
+        thread::sleep(A_WHILE);
+        assert!(!clock.sources()[0].1);
+        trust.replace(&before);
+        assert!(becomes(true));
+    }
+}
+
 #[test]
 fn an_answer_that_is_altered_on_its_way_is_ignored() {
     let cluster = Cluster::new();

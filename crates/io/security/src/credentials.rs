@@ -1,34 +1,31 @@
 //! What a client brings to a secure cluster.
 
-use std::{error::Error, fmt, fs, io, iter, path::Path, sync::Arc};
+use std::{error::Error, fmt, io, iter, path::Path};
 
 use anyhow::Context;
 use rustls::{CertificateError, InvalidMessage};
 
-use crate::{Token, pem};
+use crate::{Token, Trust, pem};
 
 /// What a client needs for a secure cluster. It has none for any other.
 #[derive(Clone, Debug)]
 pub struct Credentials {
-    /// The certificate of the cluster's authority, as PEM.
-    pub ca: Arc<str>,
+    /// The certificate of the cluster's authority.
+    pub ca: Trust,
     /// Sent with every request.
     pub token: Token,
 }
 
 impl Credentials {
-    /// Reads the authority's certificate from a file.
+    /// Reads the authority's certificate from a file, and [follows](Trust::follow) changes to it.
     pub fn new(ca: &Path, token: Token) -> anyhow::Result<Self> {
-        let pem =
-            fs::read_to_string(ca).with_context(|| format!("cannot read {}", ca.display()))?;
-        Ok(Self { ca: pem.into(), token })
+        let ca = Trust::follow(ca).with_context(|| format!("cannot read {}", ca.display()))?;
+        Ok(Self { ca, token })
     }
 
     /// The authorities' certificates, as PEM of which a parser will pass over none.
     pub fn authorities(&self) -> Result<String, TlsMismatch> {
-        let text = pem::tidy(&self.ca);
-        pem::certificates(&text).map_err(|_| TlsMismatch::Malformed)?;
-        Ok(text)
+        self.ca.check().map(|()| pem::tidy(&self.ca.pem()))
     }
 }
 

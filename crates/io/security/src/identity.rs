@@ -1,22 +1,23 @@
 //! A process's own certificate, and the TLS settings that follow from it.
 
-use std::{fmt, path::Path, sync::Arc, time::SystemTime};
+use std::{fmt, io, path::Path, sync::Arc, time::SystemTime};
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use parking_lot::RwLock;
 use rustls::{
-    ClientConfig, CommonState, RootCertStore, ServerConfig,
-    client::{Resumption, WebPkiServerVerifier, danger::ServerCertVerifier, verify_server_name},
+    ClientConfig, ServerConfig,
+    client::Resumption,
     crypto::{CryptoProvider, ring},
-    pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject},
-    server::{ParsedCertificate, WebPkiClientVerifier},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
     version::TLS13,
 };
+use tokio::net::TcpStream;
 
 use crate::{
-    IdentityFiles, Subject,
+    IdentityFiles, Subject, Trust, TrustedStream,
     authority::{CA_FILE, CERT_FILE, KEY_FILE},
-    pem,
+    hosts, pem,
+    trust::Roots,
 };
 
 /// A node's or a time server's certificate and key, and the authorities that it trusts. Clones share
@@ -24,6 +25,7 @@ use crate::{
 #[derive(Clone)]
 pub struct Identity {
     me: Subject,
+    trust: Trust,
     current: Arc<RwLock<Settings>>,
 }
 
@@ -31,7 +33,7 @@ pub struct Identity {
 struct Settings {
     files: IdentityFiles,
     chain: Vec<CertificateDer<'static>>,
-    servers: Arc<WebPkiServerVerifier>,
+    roots: Roots,
     for_clients: ServerConfig,
     for_members: Arc<ServerConfig>,
     to_members: Arc<ClientConfig>,
@@ -47,12 +49,18 @@ impl Identity {
 
     /// The same, from files that have been read.
     pub fn new(files: IdentityFiles, me: Subject) -> anyhow::Result<Self> {
-        Ok(Self { me, current: Arc::new(RwLock::new(Settings::new(files, me)?)) })
+        let trust = Trust::new(&files.ca);
+        Ok(Self { me, trust, current: Arc::new(RwLock::new(Settings::new(files, me)?)) })
     }
 
     /// Takes `files` if they differ, and returns whether they did. It refuses those that would cut it off
-    /// from members that are still as it was, which a step that was left out of a change of authority does.
-    pub(crate) fn renew(&self, files: IdentityFiles) -> anyhow::Result<bool> {
+    /// from members that are still as it was, which a step that was left out of a change of authority does,
+    /// or from those who dial it.
+    pub(crate) fn renew(
+        &self,
+        files: IdentityFiles,
+        advertised: &[String],
+    ) -> anyhow::Result<bool> {
         if self.current.read().files == files {
             return Ok(false);
         }
@@ -63,7 +71,16 @@ impl Identity {
                 .context("the authority of the new cert.pem must be in ca.pem beforehand")?;
             new.check(&old.chain, self.me)
                 .context("the new ca.pem must keep the authority of the cert.pem in use")?;
+            let dialled = match self.me {
+                Subject::Node(_) => advertised.to_vec(),
+                // It is not told by which of its names the nodes know it.
+                Subject::TimeServer => hosts::listed(&old.chain[0]),
+            };
+            if let Some(host) = dialled.iter().find(|it| old.covers(it) && !new.covers(it)) {
+                bail!("the new cert.pem must keep the host {host} of the cert.pem in use");
+            }
         }
+        self.trust.replace(&new.files.ca);
         *old = new;
         Ok(true)
     }
@@ -71,6 +88,16 @@ impl Identity {
     /// The files that are in use, for a process that serves in this one's name.
     pub fn files(&self) -> IdentityFiles {
         self.current.read().files.clone()
+    }
+
+    /// The authorities that it trusts.
+    pub fn trust(&self) -> &Trust {
+        &self.trust
+    }
+
+    /// Whether a client that dials `host` would take its certificate.
+    pub fn covers(&self, host: &str) -> bool {
+        self.current.read().covers(host)
     }
 
     /// When others will stop taking its certificate, which may be when its authority expires.
@@ -90,55 +117,51 @@ impl Identity {
         Arc::new(config)
     }
 
-    /// For a port that only the holders of the cluster's certificates can open. Which of them has,
-    /// [`Subject::is_at`] says.
-    pub fn for_members(&self) -> Arc<ServerConfig> {
-        self.current.read().for_members.clone()
+    /// Makes a handshake on a port that only the holders of the cluster's certificates can open.
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<TrustedStream> {
+        let config = self.current.read().for_members.clone();
+        TrustedStream::accept(config, &self.trust, socket).await
     }
 
-    /// For dialling such a port, by its [`Subject::name`].
-    pub fn to_members(&self) -> Arc<ClientConfig> {
-        self.current.read().to_members.clone()
+    /// Makes a handshake with such a port, whose certificate must have this `name`.
+    pub async fn connect(
+        &self,
+        name: ServerName<'static>,
+        socket: TcpStream,
+    ) -> io::Result<TrustedStream> {
+        let config = self.current.read().to_members.clone();
+        TrustedStream::connect(config, &self.trust, name, socket).await
     }
 }
 
 impl Settings {
     fn new(files: IdentityFiles, me: Subject) -> anyhow::Result<Self> {
-        let authorities = pem::certificates(&files.ca).context(CA_FILE)?;
-        let mut roots = RootCertStore::empty();
-        authorities.iter().try_for_each(|root| roots.add(root.clone()))?;
-        let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
+        let (roots, provider) = (Roots::new(&files.ca).context(CA_FILE)?, Arc::new(provider()));
         let chain = pem::certificates(&files.cert).context(CERT_FILE)?;
         let key = PrivateKeyDer::from_pem_slice(files.key.as_bytes()).context(KEY_FILE)?;
-        let expires = first_expiry(&chain, &authorities)?;
-
-        let servers = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
-        let servers = servers.build()?;
-        let diallers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
-        let diallers = diallers.build()?;
+        let expires = roots.expiry(&chain)?;
 
         let server = ServerConfig::builder_with_provider(provider.clone());
         let server = server.with_protocol_versions(&[&TLS13])?;
         let for_clients = server.clone().with_no_client_auth();
         let mut for_clients = for_clients.with_single_cert(chain.clone(), key.clone_key())?;
         for_clients.ignore_client_order = true;
-        let for_members = server.with_client_cert_verifier(diallers.clone());
+        let for_members = server.with_client_cert_verifier(roots.clients.clone());
         let mut for_members = for_members.with_single_cert(chain.clone(), key.clone_key())?;
         let mut to_members = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])?
-            .with_webpki_verifier(servers.clone())
+            .with_webpki_verifier(roots.servers.clone())
             .with_client_auth_cert(chain.clone(), key)?;
-        // Members show their certificates on every connection, so that expiry is noticed.
-        (for_members.send_tls13_tickets, to_members.resumption) = (0, Resumption::disabled());
+        // A session that is resumed shows no certificate, and so would outlast it.
+        (for_clients.send_tls13_tickets, for_members.send_tls13_tickets) = (0, 0);
+        to_members.resumption = Resumption::disabled();
         let (for_members, to_members) = (for_members.into(), to_members.into());
-        let settings =
-            Self { files, chain, servers, for_clients, for_members, to_members, expires };
+        let settings = Self { files, chain, roots, for_clients, for_members, to_members, expires };
 
-        let chain = &settings.chain;
-        settings.check(chain, me)?;
+        settings.check(&settings.chain, me)?;
         // A time server's own port needs no such use.
         if me != Subject::TimeServer {
-            diallers.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()).context(
+            settings.roots.verify(&settings.chain, None).context(
                 "nodes dial each other, so the certificate must be for clients' use too (clientAuth)",
             )?;
         }
@@ -146,30 +169,18 @@ impl Settings {
     }
 
     /// Fails unless these authorities vouch that `chain` is that of `subject`.
-    fn check(&self, chain: &[CertificateDer], subject: Subject) -> anyhow::Result<()> {
-        self.servers.verify_server_cert(
-            &chain[0],
-            &chain[1..],
-            &subject.name(),
-            &[],
-            UnixTime::now(),
-        )?;
-        Ok(())
+    fn check(&self, chain: &[CertificateDer], subject: Subject) -> Result<(), rustls::Error> {
+        self.roots.verify(chain, Some(&subject.name()))
+    }
+
+    fn covers(&self, host: &str) -> bool {
+        hosts::covers(&self.chain[0], host)
     }
 }
 
 impl fmt::Debug for Identity {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str("Identity(..)")
-    }
-}
-
-impl Subject {
-    /// Whether the far end of a connection has proved to be this subject.
-    pub fn is_at(self, connection: &CommonState) -> bool {
-        let certificate = connection.peer_certificates().and_then(<[_]>::first);
-        let parsed = certificate.and_then(|der| ParsedCertificate::try_from(der).ok());
-        parsed.is_some_and(|parsed| verify_server_name(&parsed, &self.name()).is_ok())
     }
 }
 
@@ -181,16 +192,4 @@ pub fn provider() -> CryptoProvider {
     let cheapest = ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
     provider.cipher_suites.sort_by_key(|suite| *suite != cheapest);
     provider
-}
-
-/// When the first of a chain's certificates expires, or the authority that it leads to.
-fn first_expiry(chain: &[CertificateDer], roots: &[CertificateDer]) -> anyhow::Result<SystemTime> {
-    let parse = |der| x509_parser::parse_x509_certificate(der).map(|(_, parsed)| parsed);
-    let chain = chain.iter().map(|der| parse(der)).collect::<Result<Vec<_>, _>>()?;
-    let roots = roots.iter().map(|der| parse(der)).collect::<Result<Vec<_>, _>>()?;
-    // While an authority is being replaced there are several roots, and only the chain's own counts.
-    let own = roots.iter().filter(|root| chain.iter().any(|it| it.issuer() == root.subject()));
-    let authority = own.map(|root| root.validity().not_after).max();
-    let first = chain.iter().map(|it| it.validity().not_after).chain(authority).min();
-    Ok(first.context("no certificate")?.to_datetime().into())
 }

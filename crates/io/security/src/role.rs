@@ -5,6 +5,9 @@ use std::{fmt, str::FromStr};
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
+/// A routing session that is opened with this header needs [`Permission::Audit`], for as long as it lasts.
+pub const AUDIT_HEADER: &str = "tallydb-audit";
+
 /// What a token's holder is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "lowercase")]

@@ -9,7 +9,9 @@ use std::{
 };
 
 use rcgen::{CertificateParams, ExtendedKeyUsagePurpose, Issuer, KeyPair};
-use tally_security::{Authority, CA_FILE, Credentials, Identity, Subject, TlsMismatch, Token};
+use tally_security::{
+    Authority, CA_FILE, Credentials, Identity, Subject, TlsMismatch, Token, Trust,
+};
 use tally_types::NodeId;
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -91,7 +93,7 @@ fn files_that_were_joined_or_saved_with_a_mark_lose_no_certificate() {
     Authority::create(&theirs, HOUR).unwrap();
     let [ours, theirs] = [ours, theirs].map(|dir| fs::read_to_string(dir.join(CA_FILE)).unwrap());
     let authorities =
-        |text: &str| Credentials { ca: text.into(), token: Token::generate() }.authorities();
+        |text: &str| Credentials { ca: Trust::new(text), token: Token::generate() }.authorities();
     for file in ["key.pem", "cert.pem"].map(|name| node.join(name)) {
         fs::write(&file, format!("\u{feff}{}", fs::read_to_string(&file).unwrap())).unwrap();
     }
@@ -172,7 +174,7 @@ fn new_files_are_taken_only_if_they_are_sound_and_leave_no_step_out() {
             .unwrap();
         fs::copy(cert.join("cert.pem"), staged.path().join("cert.pem")).unwrap();
         fs::copy(key.join("key.pem"), staged.path().join("key.pem")).unwrap();
-        identity.renew_from(staged.path()).map_err(|error| format!("{error:#}"))
+        identity.renew_from(staged.path(), &[]).map_err(|error| format!("{error:#}"))
     };
 
     assert_eq!(offer(&[&old], &old, &old), Ok(false));
@@ -184,4 +186,28 @@ fn new_files_are_taken_only_if_they_are_sound_and_leave_no_step_out() {
     assert_eq!(offer(&[&old, &new], &new, &new), Ok(true));
     assert_eq!(offer(&[&new], &new, &new), Ok(true));
     assert!(shared.expires() > first_expiry + HOUR);
+}
+
+/// Bugs 954 and 1154.
+#[test]
+fn new_files_must_keep_the_hosts_that_are_dialled() {
+    let authority = Authority::create(tempfile::tempdir().unwrap().path(), HOUR).unwrap();
+    let issue = |subject, hosts: &[&str]| {
+        let (dir, hosts) = (tempfile::tempdir().unwrap(), hosts.iter().map(|it| it.to_string()));
+        authority.issue(subject, &Vec::from_iter(hosts), HOUR, dir.path()).unwrap();
+        dir
+    };
+    let advertised = ["::1".to_owned(), "never.example.com".to_owned()];
+    for subject in [NODE, Subject::TimeServer] {
+        let first = issue(subject, &["::1", "db1.example.com"]);
+        let identity = Identity::load(first.path(), subject).unwrap();
+        let offer = |hosts: &[&str]| {
+            let renewed = identity.renew_from(issue(subject, hosts).path(), &advertised);
+            renewed.map_err(|error| format!("{error:#}"))
+        };
+        assert!(offer(&["db1.example.com"]).unwrap_err().contains("must keep the host ::1"));
+        assert!(identity.covers("::1") && !identity.covers("db2.example.com"));
+        assert_eq!(offer(&["DB1.example.com", "db2.example.com", "::1"]), Ok(true));
+        assert_eq!(offer(&["::1"]).is_ok(), subject == NODE);
+    }
 }

@@ -7,7 +7,8 @@
 //! route. A [`Caller`] puts its name into the action log. A token may also be confined to a
 //! [`Tenant`], and each request that is made for it is then judged by its keys.
 //!
-//! A token may have an end, which each node judges by its own clock, and so needs no read to enforce.
+//! A token may have an end, which each node enforces by itself, by the [time](directory_time) that it last heard
+//! from the directory.
 //!
 //! A node that cannot read the row does not know which tokens have been revoked. The node trusts
 //! its cache for `token_grace`, and then answers `unavailable`. The exceptions are the root token,
@@ -16,6 +17,7 @@
 //! A node without tokens checks only that a request is not from a foreign web page ([`origins`]).
 
 mod caller;
+mod directory_time;
 mod late_entries;
 pub mod layers;
 pub mod origins;
@@ -25,22 +27,17 @@ mod save_limit;
 pub mod token_orders;
 mod token_table;
 
-use std::{
-    future::pending,
-    sync::Arc,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::{future::pending, sync::Arc, time::Duration};
 
 use tally_client::{Client, Error, Tenant};
-use tally_clock::{Clock, uptime};
+use tally_clock::{Clock, Drift, uptime};
 use tally_security::{Permission, Token, TokenHash};
-use tally_types::{Denial, Map, Timestamp, Uptime};
+use tally_types::{Denial, Map, Now, Position, Timestamp, Uptime};
 use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
 };
 
-use self::token_table::Pass;
 pub use self::{
     caller::{Caller, OnBehalf},
     late_entries::{LateEntries, LateEntry},
@@ -48,12 +45,15 @@ pub use self::{
     save_limit::SaveLimit,
     token_table::{Holder, Life, Rotation, Stored, TokenTable, read_row},
 };
+use self::{directory_time::DirectoryTime, token_table::Pass};
 use crate::{Config, proto::Problem, slots::Owner};
 
 /// How often the token table is read.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// The table is read no more often than this, however many unknown tokens come.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(50);
+/// The directory's time overrules a clock that is ahead of it for this long after it was heard.
+const OVERRULE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Checks tokens. Cheap to clone. On a node without TLS it lets everybody do everything.
 #[derive(Clone)]
@@ -67,6 +67,7 @@ struct Shared {
     refresh_wanted: Notify,
     /// `None` only in tests.
     clock: Option<Clock>,
+    max_drift_ppm: u32,
 }
 
 #[derive(Default)]
@@ -75,6 +76,7 @@ struct TokenCache {
     /// The cache has every change that was acknowledged before this moment. An `Instant` would not
     /// count the time for which the machine is suspended.
     as_of: Option<Uptime>,
+    time: Option<DirectoryTime>,
     revision: u64,
     /// When this node last learned of a revocation that it was asked for.
     revoked_at: Option<Uptime>,
@@ -99,6 +101,7 @@ impl Authorizer {
                 cache: watch::Sender::default(),
                 refresh_wanted: Notify::new(),
                 clock: Some(clock),
+                max_drift_ppm: config.clock().max_drift_ppm,
             })
         }))
     }
@@ -127,7 +130,8 @@ impl Authorizer {
     /// How long it is until the first token expires, by the cache. Those that have, or that were rotated, do not count.
     pub fn first_expiry(&self) -> Option<Duration> {
         let shared = self.0.as_ref()?;
-        let (now, cache) = (shared.now(), shared.cache.borrow());
+        let cache = shared.cache.borrow();
+        let now = cache.time?.latest(shared.now());
         let ends = cache.holders.values().filter_map(|it| it.ends.filter(|_| !it.is_rotated));
         ends.filter(|end| now < *end).min().map(|end| end - now)
     }
@@ -148,11 +152,17 @@ impl Authorizer {
         }
     }
 
-    /// Reads the token table now.
+    /// Reads the token table and the directory's clock now.
     async fn refresh(&self, gateway: &Client) -> Result<(), Error> {
         let Some(shared) = &self.0 else { return Ok(()) };
         let as_of = uptime();
-        shared.install(&TokenTable::read(gateway).await?, as_of);
+        let time = async {
+            let answer = gateway.clock_at(Position::first()).await?;
+            let drift = Drift { max_ppm: shared.max_drift_ppm, silence_ppm: 0 };
+            Ok(DirectoryTime::new(answer, (as_of, uptime()), drift))
+        };
+        let (table, time) = tokio::try_join!(TokenTable::read(gateway), time)?;
+        shared.install(&table, time, as_of);
         Ok(())
     }
 
@@ -176,11 +186,17 @@ impl Authorizer {
         holder.is_some_and(|holder| holder.rights.tenant().is_none())
     }
 
-    /// Whose `token` is, if the cache alone says that it is good or the node needs none.
-    pub fn owner_of(&self, token: Option<&str>) -> Option<Owner> {
-        let Some(shared) = &self.0 else { return Some(None) };
+    /// Whose `token` is, and its hash, if the cache alone says that it is good or the node needs none.
+    pub fn owner_of(&self, token: Option<&str>) -> Option<(Owner, Option<TokenHash>)> {
+        let Some(shared) = &self.0 else { return Some((None, None)) };
         let hash = TokenHash::of(token.filter(|token| Token::is_plausible(token))?);
-        Some(Some(shared.check(hash, Permission::Observe).ok()?.name))
+        Some((Some(shared.check(hash, Permission::Observe).ok()?.name), Some(hash)))
+    }
+
+    /// Whether a token that once passed has since been revoked, or has expired.
+    pub fn has_ended(&self, hash: TokenHash) -> bool {
+        let checked = self.0.as_ref().map(|shared| shared.check(hash, Permission::Observe));
+        matches!(checked, Some(Err(Error::Denied(_))))
     }
 
     /// Checks that `token` has `permission`. There is no grant where no token is needed.
@@ -207,11 +223,11 @@ impl Authorizer {
 }
 
 impl Shared {
-    fn install(&self, table: &TokenTable, as_of: Uptime) {
+    fn install(&self, table: &TokenTable, time: DirectoryTime, as_of: Uptime) {
         self.cache.send_modify(|cache| {
             // Reads overlap, and one that began earlier can end later.
             if cache.as_of < Some(as_of) {
-                cache.as_of = Some(as_of);
+                (cache.as_of, cache.time) = (Some(as_of), Some(time.narrowed(cache.time)));
                 // A read from before a revocation must not bring the token back.
                 if table.revision() >= cache.revision || cache.revoked_at < Some(as_of) {
                     (cache.holders, cache.revision) = (table.by_hash(), table.revision());
@@ -224,12 +240,8 @@ impl Shared {
         cache.as_of.is_some_and(|as_of| uptime() - as_of < self.grace)
     }
 
-    /// No earlier than true time, unless the clock has failed. The machine's own time must then do, since
-    /// operators need their tokens to mend that.
-    fn now(&self) -> Timestamp {
-        let machines = || Timestamp::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default();
-        let interval = self.clock.as_ref().and_then(|clock| clock.now().interval);
-        interval.map_or_else(machines, |now| now.latest)
+    fn now(&self) -> Now {
+        self.clock.as_ref().map_or_else(|| Now { uptime: uptime(), interval: None }, Clock::now)
     }
 
     fn check(&self, hash: TokenHash, permission: Permission) -> Result<Holder, Error> {
@@ -237,9 +249,10 @@ impl Shared {
             return Ok(root.clone());
         }
         let cache = self.cache.borrow();
-        let is_in_force = |pass: &&Pass| pass.ends.is_none_or(|end| self.now() < end);
-        let Pass { holder, .. } =
-            cache.holders.get(&hash).filter(is_in_force).ok_or(Denial::Unauthenticated)?;
+        let Pass { holder, ends, .. } = cache.holders.get(&hash).ok_or(Denial::Unauthenticated)?;
+        if let Some(end) = *ends {
+            cache.check_end(end, self.now())?;
+        }
         if !holder.rights.role().may(permission) {
             return Err(Denial::Forbidden.into());
         }
@@ -255,6 +268,22 @@ impl Shared {
         self.refresh_wanted.notify_one();
         let newer = updates.wait_for(|cache| cache.as_of >= Some(now));
         timeout(self.refresh_timeout, newer).await.map(drop).map_err(|_| Error::Unavailable)
+    }
+}
+
+impl TokenCache {
+    /// Fails unless a token's `end` is still to come.
+    fn check_end(&self, end: Timestamp, now: Now) -> Result<(), Error> {
+        let (time, as_of) = self.time.zip(self.as_of).ok_or(Error::Unavailable)?;
+        if end <= time.latest(now) {
+            return Err(Denial::Unauthenticated.into());
+        }
+        // Either the clock is wrong, or the oscillator stood still while a hypervisor paused the machine.
+        let is_past_by_own_clock = now.interval.is_some_and(|own| end <= own.latest);
+        if is_past_by_own_clock && now.uptime - as_of > OVERRULE_TIMEOUT {
+            return Err(Error::Unavailable);
+        }
+        Ok(())
     }
 }
 
@@ -285,31 +314,86 @@ pub fn explain(error: Error) -> Problem {
     }
 }
 
-/// The list was read as the machine booted, and the machine was suspended from then until now.
-#[test]
-fn the_list_of_tokens_ages_by_the_machines_uptime() {
-    let (grace, refresh_timeout) = (uptime() - Uptime::ZERO, Duration::ZERO);
-    let (cache, refresh_wanted, clock) = Default::default();
-    let shared =
-        Arc::new(Shared { root: None, grace, refresh_timeout, cache, refresh_wanted, clock });
-    let authorizer = Authorizer(Some(shared.clone()));
-    shared.install(&TokenTable::default(), Uptime::ZERO);
-    assert!(authorizer.age() >= Some(grace) && !authorizer.is_ready());
-}
+#[cfg(test)]
+mod tests {
+    use tally_clock::Reference;
+    use tally_types::Interval;
 
-#[test]
-fn an_older_read_does_not_bring_a_revoked_token_back() {
-    let (grace, refresh_timeout, cache, refresh_wanted, clock) = Default::default();
-    let shared =
-        Arc::new(Shared { root: None, grace, refresh_timeout, cache, refresh_wanted, clock });
-    let (hash, mut before, began) = (Token::generate().hash(), TokenTable::default(), uptime());
-    before.insert(&Holder::new("till", Rights::Admin).unwrap(), hash, Life::default()).unwrap();
-    shared.install(&before, Uptime::ZERO);
-    assert!(shared.check(hash, Permission::Observe).is_ok());
-    let mut after = before.clone();
-    after.remove("till");
-    Authorizer(Some(shared.clone())).note_revocation(&after);
-    assert!(shared.check(hash, Permission::Observe).is_err());
-    shared.install(&before, began);
-    assert!(shared.check(hash, Permission::Observe).is_err());
+    use super::*;
+
+    const HOUR: Duration = Duration::from_secs(3600);
+
+    fn shared(grace: Duration) -> Arc<Shared> {
+        let (root, refresh_timeout, cache, refresh_wanted, clock, max_drift_ppm) =
+            Default::default();
+        Arc::new(Shared {
+            root,
+            grace,
+            refresh_timeout,
+            cache,
+            refresh_wanted,
+            clock,
+            max_drift_ppm,
+        })
+    }
+
+    /// The directory says that it is `now`, at this moment of uptime.
+    fn told(now: Timestamp, at: Uptime) -> DirectoryTime {
+        DirectoryTime::new(Interval::around(now, Duration::ZERO), (at, at), Drift::USUAL)
+    }
+
+    /// The list was read as the machine booted, and the machine was suspended from then until now.
+    #[test]
+    fn the_list_of_tokens_ages_by_the_machines_uptime() {
+        let grace = uptime() - Uptime::ZERO;
+        let shared = shared(grace);
+        let authorizer = Authorizer(Some(shared.clone()));
+        shared.install(&TokenTable::default(), told(Timestamp::ZERO, Uptime::ZERO), Uptime::ZERO);
+        assert!(authorizer.age() >= Some(grace) && !authorizer.is_ready());
+    }
+
+    #[test]
+    fn an_older_read_does_not_bring_a_revoked_token_back() {
+        let (shared, time) = (shared(Duration::ZERO), told(Timestamp::ZERO, Uptime::ZERO));
+        let (hash, mut before, began) = (Token::generate().hash(), TokenTable::default(), uptime());
+        before.insert(&Holder::new("till", Rights::Admin).unwrap(), hash, Life::default()).unwrap();
+        shared.install(&before, time, Uptime::ZERO);
+        assert!(shared.check(hash, Permission::Observe).is_ok());
+        let mut after = before.clone();
+        after.remove("till");
+        Authorizer(Some(shared.clone())).note_revocation(&after);
+        assert!(shared.check(hash, Permission::Observe).is_err());
+        shared.install(&before, time, began);
+        assert!(shared.check(hash, Permission::Observe).is_err());
+    }
+
+    /// Bug 951.
+    #[test]
+    fn a_token_ends_by_the_directorys_time_whatever_the_nodes_clock_says() {
+        let now = Reference::from_wall_clock().now();
+        let [ended, live] = [(); 2].map(|()| Token::generate().hash());
+        let mut table = TokenTable::default();
+        for (name, hash, lasts) in [("ended", ended, HOUR), ("live", live, 3 * HOUR)] {
+            let life = Life::new(now - 2 * HOUR, Some(lasts));
+            table.insert(&Holder::new(name, Rights::App).unwrap(), hash, life).unwrap();
+        }
+        let mut cache = TokenCache { holders: table.by_hash(), ..TokenCache::default() };
+        let verdicts = |cache: &TokenCache, own: Option<Timestamp>, age: Duration| {
+            let interval = own.map(|own| Interval::around(own, Duration::ZERO));
+            let now = Now { uptime: Uptime::ZERO + age, interval };
+            [ended, live].map(|hash| cache.check_end(cache.holders[&hash].ends.unwrap(), now).err())
+        };
+        let (refused, unknown) =
+            (|| Some(Denial::Unauthenticated.into()), || Some(Error::Unavailable));
+        assert_eq!(verdicts(&cache, Some(now), Duration::ZERO), [unknown(), unknown()]);
+
+        (cache.time, cache.as_of) = (Some(told(now, Uptime::ZERO)), Some(Uptime::ZERO));
+        let (behind, ahead) = (Some(now - 24 * HOUR), Some(now + 24 * HOUR));
+        for own in [Some(now), None, behind, ahead] {
+            assert_eq!(verdicts(&cache, own, Duration::ZERO), [refused(), None], "{own:?}");
+            assert_eq!(verdicts(&cache, own, HOUR), [refused(), refused()], "{own:?}");
+        }
+        assert_eq!(verdicts(&cache, behind, HOUR / 60), [refused(), None]);
+        assert_eq!(verdicts(&cache, ahead, HOUR / 60), [refused(), unknown()]);
+    }
 }

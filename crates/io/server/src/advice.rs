@@ -149,6 +149,9 @@ pub fn on_hazards(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Vec<String> {
         more => format!("{first} Ranges that are as badly spread: {more} more."),
     });
     let reported = nodes.iter().filter_map(|node| node.health.as_ref()?.hazard.clone());
+    // Several nodes may report the same of another.
+    let mut seen = tally_types::Set::default();
+    let reported = reported.filter(|hazard| seen.insert(hazard.clone()));
     let disks = nodes.iter().filter_map(disk_trouble);
     reported
         .chain(first)

@@ -212,6 +212,6 @@ mod tests {
         let tokens = json!({"admin": admin, "app": Token::generate()});
         let moved = json!({"nodes": [], "dir": "/old", "ca": "/old/ca.pem", "tokens": tokens});
         let credentials = args_for(dir.path(), &moved).credentials().unwrap().unwrap();
-        assert_eq!((&*credentials.ca, credentials.token), ("the certificate", admin));
+        assert_eq!((&*credentials.ca.pem(), credentials.token), ("the certificate", admin));
     }
 }

@@ -11,7 +11,7 @@ use clap::{ArgMatches, Args, Command, FromArgMatches, error::ErrorKind, parser::
 use serde::{Deserialize, Serialize};
 use tally_archive::place;
 use tally_directory::Policy;
-use tally_security::{Identity, Subject, TokenHash};
+use tally_security::{Identity, Subject, TokenHash, host_of};
 use tally_system::{address, cgroup};
 use tally_types::{Member, NodeId};
 
@@ -362,7 +362,9 @@ impl Config {
     /// This node's certificate, if it is secure. It is renewed from now on.
     pub(crate) fn identity(&self) -> anyhow::Result<Option<Identity>> {
         let me = Subject::Node(NodeId(self.id));
-        self.certs.as_deref().map(|dir| Identity::watch(dir, me)).transpose()
+        let Member { grpc, http, .. } = self.member();
+        let hosts = [grpc, http].map(|address| host_of(&address).to_owned());
+        self.certs.as_deref().map(|dir| Identity::watch(dir, me, hosts.into())).transpose()
     }
 
     /// This node, as it describes itself to the others.

@@ -7,18 +7,20 @@
 //!
 //! Until it shows a token, a connection is a *stranger*. Only so many strangers are kept, and the
 //! oldest is closed to make room for a new one. So strangers cannot keep clients out by staying.
+//! An idle connection whose token has ended becomes a stranger again.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use axum::extract::Request;
 use parking_lot::Mutex;
+use tally_security::TokenHash;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{Instant, timeout},
@@ -64,13 +66,14 @@ pub struct Connection {
     standing: Mutex<AdoptionStage>,
     /// Whether a request has the room that comes with the connection.
     is_busy: AtomicBool,
+    open_requests: AtomicUsize,
     /// The operators' tasks that have been logged, each with its token.
     logged_tasks: Mutex<BTreeSet<(Owner, &'static str)>>,
 }
 
 enum AdoptionStage {
     Stranger { _permit: OwnedSemaphorePermit },
-    Known { owner: Owner, _slot: Slot },
+    Known { owner: Owner, token: Option<TokenHash>, _slot: Slot },
 }
 
 /// The room that one request takes, until this is dropped.
@@ -115,6 +118,7 @@ impl Connections {
             all: self.clone(),
             standing,
             is_busy: false.into(),
+            open_requests: 0.into(),
             logged_tasks: Mutex::default(),
         })
     }
@@ -131,17 +135,33 @@ impl Connections {
 impl Connection {
     /// Notes that the connection has shown a token, or needs none. Returns false if that token has
     /// no room for another connection, and this one is still a stranger.
-    pub fn identify(&self, owner: Owner) -> bool {
+    pub fn identify(&self, owner: Owner, token: Option<TokenHash>) -> bool {
         let mut standing = self.standing.lock();
         if matches!(*standing, AdoptionStage::Stranger { .. }) {
             let Some(slot) = self.all.budget.take_many(owner.clone(), CONNECTION_BYTES) else {
                 return false;
             };
             self.all.strangers.lock().remove(&self.number);
-            *standing = AdoptionStage::Known { owner, _slot: slot };
+            *standing = AdoptionStage::Known { owner, token, _slot: slot };
             self.reader.know();
         }
         true
+    }
+
+    /// Makes it a stranger again if its token `has_ended`, or closes it if there is no room for one. That waits
+    /// until no request is open, since a proxy's connection carries other tokens' requests too.
+    pub fn review(&self, has_ended: impl FnOnce(TokenHash) -> bool) {
+        let mut standing = self.standing.lock();
+        let AdoptionStage::Known { token: Some(token), .. } = *standing else { return };
+        if self.open_requests.load(Relaxed) > 0 || !has_ended(token) {
+            return;
+        }
+        let Ok(permit) = self.all.room_for_strangers.clone().try_acquire_owned() else {
+            return self.reader.evict();
+        };
+        *standing = AdoptionStage::Stranger { _permit: permit };
+        self.reader.forget();
+        self.all.strangers.lock().insert(self.number, (Instant::now(), self.reader.clone()));
     }
 
     /// Whether `owner` has not been seen at this task before, on this connection.
@@ -163,6 +183,7 @@ impl Connection {
                 }
             });
         }
+        self.open_requests.fetch_add(1, Relaxed);
         Some(OpenRequest { connection: self.clone(), slot })
     }
 }
@@ -183,6 +204,7 @@ impl Drop for Connection {
 
 impl Drop for OpenRequest {
     fn drop(&mut self) {
+        self.connection.open_requests.fetch_sub(1, Relaxed);
         if self.slot.is_none() {
             self.connection.is_busy.store(false, Relaxed);
         }
@@ -206,7 +228,7 @@ mod tests {
 
     async fn known(all: &Arc<Connections>, token: &str) -> Option<Arc<Connection>> {
         let connection = all.add().await;
-        connection.identify(Some(token.into())).then_some(connection)
+        connection.identify(Some(token.into()), Some(TokenHash::of(token))).then_some(connection)
     }
 
     fn fill(connection: &Arc<Connection>, request: &Request) -> Vec<OpenRequest> {
@@ -230,6 +252,27 @@ mod tests {
         assert_eq!(fill(&held[0], &large.unwrap()).len(), 33);
         drop(held);
         assert_eq!(all.budget.taken(), 0);
+    }
+
+    /// Bug 1153.
+    #[tokio::test(start_paused = true)]
+    async fn the_idle_connections_of_a_token_that_has_ended_give_their_room_back() {
+        let (all, mut held) = (connections(), Vec::new());
+        while let Some(connection) = known(&all, "leaked").await {
+            held.push(connection);
+        }
+        let (full, request) = (all.budget.taken(), held[0].open(&Request::default()));
+        held.iter().for_each(|it| it.review(|_| false));
+        assert_eq!(all.budget.taken(), full);
+
+        held.iter().for_each(|it| it.review(|token| token == TokenHash::of("leaked")));
+        assert!(held[0].reader.is_known() && !held[1].reader.is_known());
+        assert!(held[1].identify(Some("another".into()), None));
+        held.retain(|it| it.reader.evicted().now_or_never().is_none());
+        assert_eq!((held.len(), all.budget.taken()), (1 + CONNECTIONS / 2, 2 * CONNECTION_BYTES));
+        drop(request);
+        held[0].review(|_| true);
+        assert_eq!(all.budget.taken(), CONNECTION_BYTES);
     }
 
     #[tokio::test(start_paused = true)]

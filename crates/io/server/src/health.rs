@@ -12,7 +12,7 @@ use std::{
 use tally_client::Error;
 use tally_clock::Clock;
 use tally_node::{Input, Status};
-use tally_security::Identity;
+use tally_security::{Identity, host_of};
 use tally_types::{Interval, NodeId, Now};
 
 use crate::{
@@ -60,17 +60,26 @@ impl Health {
         }
     }
 
-    /// Has the node report it for as long as its certificate has expired, over the connections that it still has.
-    pub fn report_expiry(&self) {
+    /// Has the node report what is wrong with its certificate, given the gRPC address that it advertises. A node whose
+    /// certificate has expired is cut off, so its peers report that.
+    pub fn report_certificates(&self, advertised: String) {
         let Some(identity) = self.identity.clone() else { return };
-        let (inbox, node) = (self.inbox.clone(), self.node);
+        let (inbox, peers, node) = (self.inbox.clone(), self.peers.clone(), self.node);
         tokio::spawn(async move {
+            let host = host_of(&advertised);
             loop {
                 tokio::time::sleep(Duration::from_secs(1)).await;
-                let hazard = identity.has_expired().then(|| {
+                let own = identity.has_expired().then_some(node);
+                let expired = own.into_iter().chain(peers.with_expired_certificates());
+                let mut hazards = Vec::from_iter(expired.map(|node| {
                     format!("Node {node}'s certificate has expired, so nobody can connect to it.")
-                });
-                inbox.post(Input::Hazard(hazard));
+                }));
+                if !identity.covers(host) {
+                    hazards.push(format!(
+                        "Node {node}'s certificate is not for {host}, which it advertises to clients."
+                    ));
+                }
+                inbox.post(Input::Hazard((!hazards.is_empty()).then(|| hazards.join(" "))));
             }
         });
     }

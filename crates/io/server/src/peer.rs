@@ -29,6 +29,7 @@ mod solitude;
 mod tests;
 
 use std::{
+    collections::BTreeMap,
     io, mem,
     pin::pin,
     sync::{Arc, OnceLock},
@@ -85,6 +86,8 @@ pub struct Peers {
     solitude: Mutex<Solitude>,
     unwanted: Notify,
     identity: Option<Identity>,
+    /// When each node last showed a certificate that has expired.
+    expired: Mutex<BTreeMap<NodeId, Instant>>,
     format: Arc<NodeFormat>,
     inbox: Arc<Inbox>,
     sessions: Arc<Sessions>,
@@ -127,6 +130,7 @@ impl Peers {
             solitude: Mutex::default(),
             unwanted: Notify::new(),
             identity,
+            expired: Mutex::default(),
             format,
             inbox,
             sessions,

@@ -20,7 +20,7 @@ use axum::{
     http::{Version, header::CONTENT_TYPE},
     response::{IntoResponse, Response},
 };
-use futures::FutureExt;
+use futures::{FutureExt, future::OptionFuture};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     server::{
@@ -64,6 +64,8 @@ const MAX_STREAMS: u32 = 16_384;
 pub const IDLE_TIMEOUT_FACTOR: u32 = 4;
 /// The pause when the system has no socket to spare.
 const BACKOFF: Duration = Duration::from_millis(50);
+/// How often a connection's token is looked at, between its requests.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What answers a port's requests.
 pub trait Site: Clone + Send + Sync + 'static {
@@ -208,6 +210,7 @@ impl ConnectionSettings {
         let runtime = connection.runtime.clone();
         let has_asked = Arc::new(AtomicBool::new(false));
         let reader = connection.reader.clone();
+        let review = authorizer.is_secure().then(|| review(connection.clone(), authorizer.clone()));
         let answer = {
             let (has_asked, settings) = (has_asked.clone(), self.clone());
             move |request: Request| {
@@ -247,6 +250,7 @@ impl ConnectionSettings {
                 biased;
                 () = reader.evicted() => Err(io::Error::other("it was in the way of others")),
                 ending = serve => ending,
+                Some(never) = OptionFuture::from(review) => match never {},
             }
         });
         match tokio::time::timeout(self.timeout, &mut serve).await {
@@ -274,6 +278,14 @@ impl ConnectionSettings {
     }
 }
 
+/// Sees to it that a token which has ended holds no room through this connection.
+async fn review(connection: Arc<Connection>, authorizer: Authorizer) -> Infallible {
+    loop {
+        sleep(REVIEW_INTERVAL).await;
+        connection.review(|token| authorizer.has_ended(token));
+    }
+}
+
 /// What a request's head takes in HTTP/1.
 fn head_bytes(request: &Request) -> usize {
     let (uri, headers) = (request.uri(), request.headers().iter());
@@ -295,8 +307,8 @@ fn make_room(
     authorizer: &Authorizer,
 ) -> Option<OpenRequest> {
     if !connection.reader.is_known()
-        && let Some(owner) = authorizer.owner_of(bearer(request.headers()))
-        && !connection.identify(owner)
+        && let Some((owner, token)) = authorizer.owner_of(bearer(request.headers()))
+        && !connection.identify(owner, token)
         && !rules::is_health_check(request)
     {
         return None;

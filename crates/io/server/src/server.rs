@@ -162,7 +162,7 @@ impl Server {
             authorizer.clone(),
             Drains::read(dir.clone())?,
         );
-        health.report_expiry();
+        health.report_certificates(config.member().grpc);
         let metrics = Metrics::new(&config, self.identity.as_ref());
         let stop = CancellationToken::new();
         gates::start([&gateway, &unlimited], peers.clone(), &dir, &config.cluster);

@@ -6,7 +6,8 @@
 //! has stopped listening because it was idle, the node starts one.
 //!
 //! On a secure node each connection comes with the identity that the node has at that moment. The files
-//! on disk may be newer, and the node may have refused them.
+//! on disk may be newer, and the node may have refused them. The child also gets a socket, on which the node keeps
+//! telling it whom to trust, so that open sessions follow a change of authority.
 //!
 //! The child never holds the port itself. It can outlive a killed node by a moment, and the node
 //! could then not start again.
@@ -30,13 +31,15 @@ use rustix::{
     io::{Errno, retry_on_intr},
     net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg},
 };
-use tally_security::Identity;
+use tally_security::{Identity, Trust};
 use tally_types::wire;
 
 use crate::{Config, process};
 
 const NO_SUCH_COMMAND: i32 = 2;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
+/// How often the child is told which authorities to trust.
+const TRUST_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Has every connection to `listener` served from now on.
 pub fn watch(listener: TcpListener, config: &Config, identity: Option<Identity>) -> io::Result<()> {
@@ -59,7 +62,8 @@ pub fn watch(listener: TcpListener, config: &Config, identity: Option<Identity>)
             let passed = socket.and_then(|socket| {
                 let mut files = vec![OwnedFd::from(socket)];
                 files.extend(identity.as_ref().map(in_memory).transpose()?);
-                pass_to_child(&files, &mut child, &arguments)
+                let start = || start(&arguments, identity.as_ref().map(Identity::trust));
+                pass_to_child(&files, &mut child, start)
             });
             if let Err(error) = passed {
                 tracing::warn!(%error, "cannot serve a SQL connection");
@@ -81,13 +85,13 @@ fn in_memory(identity: &Identity) -> io::Result<OwnedFd> {
 fn pass_to_child(
     files: &[OwnedFd],
     child: &mut Option<UnixStream>,
-    arguments: &[String],
+    start: impl FnOnce() -> io::Result<UnixStream>,
 ) -> io::Result<()> {
     match child.as_ref().map(|child| pass(files, child)) {
         None | Some(Err(Errno::PIPE | Errno::CONNRESET)) => {}
         Some(result) => return Ok(result?),
     }
-    Ok(pass(files, child.insert(start(arguments)?))?)
+    Ok(pass(files, child.insert(start()?))?)
 }
 
 /// Waits while the child has too many connections.
@@ -100,8 +104,22 @@ fn pass(files: &[OwnedFd], child: &UnixStream) -> Result<(), Errno> {
     retry_on_intr(|| sendmsg(child, &byte, &mut attached, SendFlags::NOSIGNAL)).map(drop)
 }
 
-fn start(arguments: &[String]) -> io::Result<UnixStream> {
+/// A socket that keeps giving the authorities' certificates, each time with a NUL behind them, until it is closed.
+fn tell(trust: Trust) -> io::Result<OwnedFd> {
+    let (mut ours, theirs) = UnixStream::pair()?;
+    thread::Builder::new().name("tally-sql-trust".into()).spawn(move || {
+        while ours.write_all(format!("{}\0", trust.pem().replace('\0', "")).as_bytes()).is_ok() {
+            thread::sleep(TRUST_INTERVAL);
+        }
+    })?;
+    Ok(theirs.into())
+}
+
+fn start(arguments: &[String], trust: Option<&Trust>) -> io::Result<UnixStream> {
     let (ours, theirs) = UnixStream::pair()?;
+    if let Some(trust) = trust {
+        pass(&[tell(trust.clone())?], &ours)?;
+    }
     // This is the node's own program even after an upgrade has replaced the file.
     let mut command = Command::new("/proc/self/exe");
     command.arg0("tallydb").args(["sql-server", &format!("--parent={}", std::process::id())]);

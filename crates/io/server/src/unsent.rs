@@ -147,6 +147,11 @@ impl Reader {
         self.is_known.store(true, Relaxed);
     }
 
+    /// Notes that its token has ended.
+    pub fn forget(&self) {
+        self.is_known.store(false, Relaxed);
+    }
+
     pub fn is_known(&self) -> bool {
         self.is_known.load(Relaxed)
     }

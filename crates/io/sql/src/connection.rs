@@ -5,7 +5,7 @@
 
 use std::{collections::HashMap, future::pending, io, net, sync::Arc, time::Duration};
 
-use futures::{SinkExt, StreamExt};
+use futures::{SinkExt, StreamExt, future::OptionFuture};
 use pgwire::{
     api::{ClientInfo, PgWireConnectionState, portal::Format},
     messages::{
@@ -38,6 +38,8 @@ use crate::{
 
 /// How often a running query checks that its client is still there.
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a client may take to read why its token's session has ended.
+const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A client is gone once this many keepalive probes in a row are unanswered.
 const KEEPALIVE_PROBES: u32 = 3;
 
@@ -64,19 +66,31 @@ impl Connection {
         let tls = identity.as_ref().map(|it| it.for_clients(&["postgresql"]).into());
         let opening = negotiate_tls(TcpStream::from_std(socket)?, tls);
         let Some(mut socket) = timeout(client_timeout, opening).await?? else { return Ok(()) };
-        let (session, slot) =
-            match timeout(client_timeout, login(server, identity, &mut socket)).await? {
-                Ok(Some(admitted)) => admitted,
-                Ok(None) => return socket.close().await,
-                Err(error) => return socket.send(error.message("FATAL")).await,
-            };
+        let (session, slot) = match timeout(client_timeout, login(server, &mut socket)).await? {
+            Ok(Some(admitted)) => admitted,
+            Ok(None) => return socket.close().await,
+            Err(error) => return socket.send(error.message("FATAL")).await,
+        };
         socket.set_state(PgWireConnectionState::ReadyForQuery);
         let (statements, portals) = Default::default();
         let (socket, reported) = (socket.map_codec(Strict), session.reported());
-        Self { socket, slot, session, statements, portals, reported }.converse(&watched).await
+        Self { socket, slot, session, statements, portals, reported }.until_lapse(&watched).await
     }
 
-    async fn converse(mut self, watched: &TcpStream) -> io::Result<()> {
+    /// Serves the client until its token lapses, even amid a query, or while it reads nothing.
+    async fn until_lapse(mut self, watched: &TcpStream) -> io::Result<()> {
+        let lapse = OptionFuture::from(self.slot.lapse.take());
+        let reason = tokio::select! {
+            biased;
+            Some(reason) = lapse => Error::from(reason),
+            ended = self.converse(watched) => return ended,
+        };
+        let Self { mut socket, slot, session, portals, .. } = self;
+        drop((slot, session, portals));
+        timeout(FAREWELL_TIMEOUT, socket.send(reason.message("FATAL"))).await?
+    }
+
+    async fn converse(&mut self, watched: &TcpStream) -> io::Result<()> {
         self.ready().await?;
         // After an error in the extended protocol, all is ignored up to the next `Sync`.
         let mut skipping = false;

@@ -43,6 +43,7 @@ mod spill;
 mod statement;
 mod table;
 mod tables;
+mod tokens;
 
 use std::{
     io,

@@ -1,6 +1,6 @@
 //! From a new socket to a session.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
@@ -15,8 +15,8 @@ use pgwire::{
         },
     },
 };
-use tally_client::{AccountId, Client, Cluster, Timestamp};
-use tally_security::{Credentials, Identity};
+use tally_client::Client;
+use tally_security::Token;
 use tokio::{
     io::AsyncReadExt,
     sync::{Notify, OwnedSemaphorePermit},
@@ -29,15 +29,16 @@ use crate::{
     server::Server,
     session::Session,
     settings::FIXED,
+    tokens::{Lapse, Tokens},
 };
-
-const TOKEN_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A session's place among the others, until it is dropped.
 pub struct SessionSlot {
     pub server: Arc<Server>,
     /// Notified when another connection asks to cancel this one's query.
     pub cancel: Arc<Notify>,
+    /// On a secure node, the end of its token.
+    pub lapse: Option<Lapse>,
     key: (i32, Bytes),
     _permit: OwnedSemaphorePermit,
 }
@@ -51,7 +52,6 @@ impl Drop for SessionSlot {
 /// `None` if the connection came only to cancel a query, or has left.
 pub async fn login(
     server: Arc<Server>,
-    identity: Option<Identity>,
     socket: &mut Opening,
 ) -> Result<Option<(Session, SessionSlot)>> {
     let mut startup = match socket.next().await.transpose()? {
@@ -66,9 +66,13 @@ pub async fn login(
     negotiate_protocol(socket, &mut startup).await?;
     socket.set_state(PgWireConnectionState::AuthenticationInProgress);
 
-    let client = match identity {
-        Some(identity) => authenticate(&server.args.node, &identity, socket).await?,
-        None => Client::connect([&server.args.node]).await?,
+    let (client, lapse) = match &server.tokens {
+        Some(tokens) => {
+            let token = ask_for_token(socket).await?;
+            let (client, lapse) = authenticate(&server.args.node, tokens, token).await?;
+            (client, Some(lapse))
+        }
+        None => (Client::connect([&server.args.node]).await?, None),
     };
     if let Some(other) = startup.parameters.get("database").filter(|name| *name != DATABASE) {
         return Err(Error::NoDatabase(other.clone()));
@@ -77,8 +81,13 @@ pub async fn login(
 
     let _permit = server.permits.clone().try_acquire_owned().or(Err(Error::Crowded))?;
     let (number, secret) = (rand::random_range(1..i32::MAX), SecretKey::I32(rand::random()));
-    let slot =
-        SessionSlot { server, cancel: Arc::default(), key: (number, secret.to_bytes()), _permit };
+    let slot = SessionSlot {
+        server,
+        cancel: Arc::default(),
+        lapse,
+        key: (number, secret.to_bytes()),
+        _permit,
+    };
     slot.server.cancels.lock().insert(slot.key.clone(), slot.cancel.clone());
 
     socket.feed(Answer::Authentication(Authentication::Ok)).await?;
@@ -110,8 +119,8 @@ async fn negotiate_protocol(socket: &mut Opening, startup: &mut Startup) -> Resu
     Ok(())
 }
 
-/// Asks for a password, and lets the cluster judge it as a token, now and with every later call.
-async fn authenticate(node: &str, identity: &Identity, socket: &mut Opening) -> Result<Client> {
+/// Asks for a password, which must be a token.
+async fn ask_for_token(socket: &mut Opening) -> Result<Token> {
     if !socket.is_secure() {
         return Err(Error::Plaintext);
     }
@@ -133,23 +142,16 @@ async fn authenticate(node: &str, identity: &Identity, socket: &mut Opening) -> 
         return Err(Error::Password);
     }
     let Ok(token) = password.parse();
-    let credentials = Credentials { ca: identity.files().ca.into(), token };
-    let client = match Client::connect_as([node], Some(credentials)).await {
+    Ok(token)
+}
+
+/// Lets the cluster judge a token: now, with every later call, and in between.
+async fn authenticate(node: &str, tokens: &Tokens, token: Token) -> Result<(Client, Lapse)> {
+    let client = match Client::connect_as([node], Some(tokens.credentials(token.clone()))).await {
         Err(error) if error.denial().is_some() => return Err(Error::Password),
         connected => connected?,
     };
-    // A role that could not read any table later is refused now.
-    check_token(&client).await?;
-    Ok(client)
-}
-
-/// Has the cluster judge the client's token, by the smallest possible scan.
-pub async fn check_token(client: &Client) -> Result<()> {
-    let last = client.cluster().tenant().map_or(AccountId(u64::MAX), |it| *it.accounts().end());
-    match client.with_timeout(TOKEN_CHECK_TIMEOUT).accounts(last, Timestamp::ZERO, 1).await {
-        Err(denied @ tally_client::Error::Denied(_)) => Err(denied.into()),
-        _ => Ok(()),
-    }
+    Ok((client, tokens.watch(token).await?))
 }
 
 /// The settings in a startup message. Those in its `options`, such as `-c name=value`, come first, so that as

@@ -3,12 +3,7 @@
 //! As in PostgreSQL, a cursor is a portal that `DECLARE` has named. `FETCH` is another portal, which
 //! takes the cursor's rows and sends them in a format of its own.
 
-use std::{
-    collections::HashMap,
-    mem,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::HashMap, mem, sync::Arc};
 
 use arrow_pg::datatypes::encode_recordbatch;
 use datafusion::{
@@ -36,7 +31,6 @@ use pgwire::{
         response::{EmptyQueryResponse, TransactionStatus},
     },
 };
-use tally_client::Client;
 
 use crate::{
     connection::Connection,
@@ -44,15 +38,12 @@ use crate::{
     dialect::{self, Zone},
     engine::Plan,
     error::{Error, Result},
-    login::check_token,
     session::Snapshot,
     spill::BATCH_ROWS,
     statement::{Command, Delivery},
 };
 
 const MAX_PORTALS: usize = 32;
-/// How long rows go out before the session's token is checked again.
-const TOKEN_CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 pub type Portals = HashMap<String, Portal>;
 
@@ -114,9 +105,6 @@ struct Rows {
     /// What is left of the last batch.
     rest: Option<RecordBatch>,
     zone: Option<Zone>,
-    /// On a secure cluster, the session's client, and when its token was last checked. Scans check it
-    /// too, but a sort has done all its scans before its first row goes out.
-    token: Option<(Client, Instant)>,
 }
 
 impl Rows {
@@ -128,13 +116,6 @@ impl Rows {
     ) -> Result<Option<Vec<DataRow>>> {
         if self.rest.is_none() {
             self.rest = self.batches.get_mut().try_next().await?;
-        }
-        if let Some((client, checked)) = &mut self.token
-            && self.rest.is_some()
-            && checked.elapsed() >= TOKEN_CHECK_PERIOD
-        {
-            check_token(client).await?;
-            *checked = Instant::now();
         }
         let Some(batch) = self.rest.take() else { return Ok(None) };
         // A window or an outer join can make one batch of a whole table.
@@ -221,9 +202,7 @@ impl Connection {
             }
             _ => return Err(Error::Unsupported("FETCH from a portal that is not a query".into())),
         };
-        let is_secure = self.slot.server.args.secure;
         Ok(portal.rows.insert(Rows {
-            token: is_secure.then(|| (self.session.client().clone(), Instant::now())),
             batches: batches.into(),
             rest: None,
             zone: self.session.zone().cloned(),
@@ -311,13 +290,13 @@ impl Connection {
 }
 
 #[tokio::test]
-async fn a_large_batch_goes_out_in_pieces_so_that_the_token_is_checked_between_them() {
+async fn a_large_batch_goes_out_in_pieces_so_that_its_session_can_end_between_them() {
     let column = Arc::new(StringArray::from(vec!["x"; 2 * BATCH_ROWS + 1]));
     let batch = RecordBatch::try_from_iter([("text", column as _)]).unwrap();
     let columns = [Field::new("text", DataType::Utf8, false)];
     let fields = dialect::describe(&columns, &Format::UnifiedText).unwrap().into();
     let batches = stream::iter([Ok(batch)]).boxed().into();
-    let (mut rows, mut sizes) = (Rows { batches, rest: None, zone: None, token: None }, Vec::new());
+    let (mut rows, mut sizes) = (Rows { batches, rest: None, zone: None }, Vec::new());
     while let Some(piece) = rows.next(usize::MAX, &fields).await.unwrap() {
         sizes.push(piece.len());
     }

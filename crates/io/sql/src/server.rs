@@ -3,11 +3,12 @@
 use std::{
     collections::HashMap,
     fs::File,
-    io::{self, IoSliceMut, Read},
+    io::{self, BufRead, BufReader, IoSliceMut, Read},
     mem::MaybeUninit,
     net,
     os::{fd::OwnedFd, unix},
     sync::Arc,
+    thread,
     time::Duration,
 };
 
@@ -17,7 +18,7 @@ use parking_lot::Mutex;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, Shutdown, recvmsg, shutdown,
 };
-use tally_security::{Identity, Subject};
+use tally_security::{Identity, Subject, Trust};
 use tally_types::{NodeId, wire};
 use tokio::{
     io::Interest,
@@ -27,7 +28,7 @@ use tokio::{
     time::sleep,
 };
 
-use crate::{Args, connection::Connection, engine::Engine, planning, spill};
+use crate::{Args, connection::Connection, engine::Engine, planning, spill, tokens::Tokens};
 
 /// How long the process stays with nobody connected.
 const LINGER: Duration = Duration::from_secs(60);
@@ -36,6 +37,8 @@ const MAX_SESSIONS: usize = 100;
 pub struct Server {
     pub args: Args,
     pub engine: Engine,
+    /// On a secure node.
+    pub tokens: Option<Tokens>,
     pub permits: Arc<Semaphore>,
     /// One for each thread that may parse and plan.
     pub planners: Arc<Semaphore>,
@@ -46,7 +49,9 @@ pub struct Server {
 pub async fn serve(node: unix::net::UnixStream, args: Args) -> anyhow::Result<()> {
     node.set_nonblocking(true)?;
     let node = UnixStream::from_std(node)?;
+    let trust = if args.secure { Some(follow_trust(&node).await?) } else { None };
     let server = Arc::new(Server {
+        tokens: trust.map(|trust| Tokens::new(args.node.clone(), trust)),
         engine: Engine::new(spill::runtime(&args)?).await?,
         permits: Arc::new(Semaphore::new(MAX_SESSIONS)),
         planners: Arc::new(Semaphore::new(planning::THREADS)),
@@ -71,6 +76,18 @@ pub async fn serve(node: unix::net::UnixStream, args: Args) -> anyhow::Result<()
         }
     }
     Ok(())
+}
+
+/// The authorities that a secure node trusts, now and later. It first sends a socket, on which it keeps telling them.
+async fn follow_trust(node: &UnixStream) -> anyhow::Result<Trust> {
+    let socket = receive(node).await?.and_then(|mut files| files.pop());
+    let texts = BufReader::new(File::from(socket.context("the node has gone")?)).split(0);
+    let mut texts = texts.map_while(|text| String::from_utf8(text.ok()?).ok());
+    let trust = Trust::new(&texts.next().context("the node has gone")?);
+    let followed = trust.clone();
+    let follow = move || texts.for_each(|text| _ = followed.replace(&text));
+    thread::Builder::new().name("tally-trust".into()).spawn(follow)?;
+    Ok(trust)
 }
 
 /// Serves a connection that came with `files`: its socket, and then the identity of a secure node.

@@ -140,10 +140,6 @@ impl Session {
         }
     }
 
-    pub fn client(&self) -> &Client {
-        &self.client
-    }
-
     pub fn facts(&self) -> Facts {
         Facts {
             user: self.defaults.texts.get("user").cloned().unwrap_or_default(),

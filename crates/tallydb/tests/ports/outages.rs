@@ -262,7 +262,7 @@ fn a_command_with_the_wrong_authority_is_not_told_to_try_again() {
         tallydb(&format!("range list --address {addresses} --token {token} --ca {}", ca.display()))
     };
     Authority::create(&path("other"), Duration::from_secs(3600)).unwrap();
-    let right = secure.credentials(&token).ca;
+    let right = secure.credentials(&token).ca.pem();
     for (name, text) in [("right", &*right), ("cut", &right[..100]), ("empty", "")] {
         std::fs::write(path(name), text).unwrap();
     }

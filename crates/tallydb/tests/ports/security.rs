@@ -75,7 +75,7 @@ impl Secure {
     pub fn ask_once(&self, node: u16, token: &str, route: &str, body: &Value) -> Answer {
         let (method, path) = route.split_once(' ').unwrap();
         let client = match token {
-            NO_TOKEN => tally_lab::https_client(&self.credentials(token).ca),
+            NO_TOKEN => tally_lab::https_client(&self.credentials(token).ca.pem()),
             _ => tally_lab::http_client(Some(&self.credentials(token))),
         };
         exchange(client, method, &self.0.node(node).url(path), &body.to_string())
@@ -123,7 +123,7 @@ impl Secure {
     /// Calls a method, such as `Ledger/RunAudit`, with an empty message.
     async fn call(&self, token: &str, method: &str) -> Code {
         let tls = ClientTlsConfig::new()
-            .ca_certificate(Certificate::from_pem(&*self.credentials(token).ca));
+            .ca_certificate(Certificate::from_pem(&*self.credentials(token).ca.pem()));
         let endpoint = Channel::from_shared(format!("https://{}", self.0.node(1).grpc)).unwrap();
         let channel = endpoint.tls_config(tls).unwrap().connect().await.unwrap();
         let mut client = tonic::client::Grpc::new(channel);

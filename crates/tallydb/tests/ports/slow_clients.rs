@@ -47,7 +47,7 @@ impl Connection {
     }
 
     async fn try_open(secure: &Secure, token: &str, window: u32) -> Result<Self, transport::Error> {
-        let ca = Certificate::from_pem(&*secure.credentials(token).ca);
+        let ca = Certificate::from_pem(&*secure.credentials(token).ca.pem());
         let endpoint = Channel::from_shared(format!("https://{}", secure.0.node(1).grpc)).unwrap();
         let endpoint = endpoint.tls_config(ClientTlsConfig::new().ca_certificate(ca)).unwrap();
         let channel = endpoint.initial_stream_window_size(window).connect().await?;

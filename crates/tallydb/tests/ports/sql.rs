@@ -530,7 +530,7 @@ fn a_secure_node_wants_tls_and_a_live_token_that_may_audit() {
     session.args(["-c", count, "-c", &revoke]);
     session.args([["-c", count, "-c", r"\! sleep 0.2"]; 200].concat());
     let error = run(&mut session).unwrap_err();
-    assert!(error.starts_with("ERROR:  28000"), "{error}");
+    assert!(error.starts_with("ERROR:  28000") || error.starts_with("FATAL:  28000"), "{error}");
     assert!(psql(&ann, "SELECT 1").unwrap_err().contains("authentication failed"));
 
     // A cursor that has all its rows by then, and so scans nothing more.
@@ -542,7 +542,16 @@ fn a_secure_node_wants_tls_and_a_live_token_that_may_audit() {
     session.args([&login(&made.unwrap()), "-c", cursor, "-c", &format!(r"\! {tokens} revoke bea")]);
     session.args([["-c", "FETCH 1 FROM held", "-c", r"\! sleep 0.2"]; 200].concat());
     let error = run(&mut session).unwrap_err();
-    assert!(error.starts_with("ERROR:  28000"), "{error}");
+    assert!(error.starts_with("FATAL:  28000"), "{error}");
+
+    // Bug 953: a session that reads nothing at all.
+    let made = run(Command::new("sh").args(["-c", &format!("{tokens} create cy --role auditor")]));
+    let mut session = Command::new("psql");
+    session.args(["-XAtqw", "--set=ON_ERROR_STOP=1", "--set=VERBOSITY=verbose"]);
+    session.args([&login(&made.unwrap()), "-c", &format!(r"\! {tokens} revoke cy")]);
+    session.args([["-c", "SET application_name = 'idle'", "-c", r"\! sleep 0.2"]; 200].concat());
+    let error = run(&mut session).unwrap_err();
+    assert!(error.starts_with("FATAL:  28000"), "{error}");
 }
 
 /// Each line is zero in books that are whole, and the last is how many transfers they hold.

@@ -27,7 +27,7 @@ pub fn http_client(credentials: Option<&Credentials>) -> ConfigBuilder<AgentScop
         request.headers_mut().entry(AUTHORIZATION).or_insert(bearer);
         next.handle(request)
     };
-    https_client(ca).middleware(present)
+    https_client(&ca.pem()).middleware(present)
 }
 
 /// The settings of one that trusts the authority `ca`, and presents nothing.

@@ -15,7 +15,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use parking_lot::Mutex;
-use tally_security::Permission;
+use tally_security::{AUDIT_HEADER, Permission};
 use tally_types::{Denial, Map, Overload};
 use tracing::Instrument;
 
@@ -62,8 +62,9 @@ pub fn http(router: Router, authorizer: &Authorizer) -> Router {
 pub fn grpc(router: Router, authorizer: &Authorizer) -> Router {
     let rules = OPERATIONS.iter().map(|(_, method, need)| (*method, *need));
     let rules: Map<_, _> = rules.filter(|(method, _)| !method.is_empty()).collect();
-    let need = move |request: &Request| {
-        rules.get(method_of(request)).copied().unwrap_or(Permission::Administer)
+    let need = move |request: &Request| match method_of(request) {
+        "Routing/Session" if request.headers().contains_key(AUDIT_HEADER) => Permission::Audit,
+        method => rules.get(method).copied().unwrap_or(Permission::Administer),
     };
     AuthLayer::wrap(router, authorizer, need, Problem::into_grpc_response)
 }
@@ -110,7 +111,7 @@ impl AuthLayer {
             return (layer.refuse)(Denial::Forbidden.into());
         }
         let connection = request.extensions().get::<Arc<Connection>>().expect("the port adds it");
-        if !connection.identify(Some(grant.holder.name.clone())) {
+        if !connection.identify(Some(grant.holder.name.clone()), Some(grant.hash)) {
             return (layer.refuse)(Problem::overloaded(Overload::OpenRequests));
         }
         let span = (need == Permission::Administer).then(|| grant.span(from));

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use tally_client::{Difference, Error};
+use tally_client::{Client, Difference, Error};
 use tally_ledger::actions::Operation;
 use tally_security::Token;
+use tally_types::{Position, Timestamp};
 
 use super::{Api, Result};
 use crate::{
@@ -39,7 +40,7 @@ impl Api {
         let client = self.client();
         let id = client.order_id(id).await?;
         let life = match lasts {
-            Some(_) => Life::new(self.health.clock()?.latest, lasts),
+            Some(_) => Life::new(directory_time(&client).await?, lasts),
             None => Life::default(),
         };
         let term = lasts.map(|it| format!(" for {}", humantime::format_duration(it)));
@@ -67,7 +68,7 @@ impl Api {
             .ok_or_else(|| Problem::invalid("overlap_ms", "is needed, and is at most ten years"))?;
         let rotation = Rotation { overlap, lasts: lifetime(expires_in_ms)? };
         let (client, token) = (self.client(), Token::generate());
-        let (id, now) = (client.order_id(Some(id)).await?, self.health.clock()?.latest);
+        let (id, now) = (client.order_id(Some(id)).await?, directory_time(&client).await?);
         let operation = Operation::RotateToken { name: name.clone(), overlap };
         let announce = caller.announce(operation, &client);
         let result =
@@ -107,6 +108,11 @@ impl Api {
         let holder = result?.ok_or_else(unknown)?;
         Ok(describe(holder, &Life::default()))
     }
+}
+
+/// What every stored end is counted from. This node's own clock may be wrong.
+async fn directory_time(client: &Client) -> Result<Timestamp> {
+    Ok(client.clock_at(Position::first()).await?.latest)
 }
 
 fn unknown() -> Problem {

@@ -12,7 +12,7 @@ use std::{
 
 use futures::stream;
 use tally_node::ClusterId;
-use tally_security::Identity;
+use tally_security::{Identity, PeerCertificate};
 use tally_system::{open_files::Share, resolver::resolve};
 use tally_types::NodeId;
 use tokio::{
@@ -32,6 +32,8 @@ use crate::{Seed, advice, sent::Sent, sessions::Sessions};
 
 /// The limit on each step of dialling: connecting, TLS, and the other side's hello.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a peer counts as expired after a dial has shown it. Nodes keep dialling a peer that has replicas.
+const EXPIRY_MEMORY: Duration = Duration::from_secs(3);
 /// Permits for connections that have yet to show that they come from a node. Further connections
 /// wait to be accepted.
 static PENDING_HANDSHAKES: LazyLock<Semaphore> =
@@ -41,6 +43,13 @@ impl Peers {
     /// What this node shows its peers, on a secure cluster.
     pub fn identity(&self) -> Option<&Identity> {
         self.identity.as_ref()
+    }
+
+    /// The nodes that have lately shown this one a certificate that has expired, in order.
+    pub fn with_expired_certificates(&self) -> Vec<NodeId> {
+        let mut expired = self.expired.lock();
+        expired.retain(|_, seen| seen.elapsed() < EXPIRY_MEMORY);
+        expired.keys().copied().collect()
     }
 
     /// Tries each address that a node may have.
@@ -81,7 +90,11 @@ impl Peers {
     }
 
     async fn dial_at(&self, address: &str, to: NodeId, purpose: Purpose) -> io::Result<Connection> {
-        let mut socket = connect(address, self.identity.as_ref(), to).await?;
+        let socket = connect(address, self.identity.as_ref(), to).await;
+        if socket.as_ref().is_err_and(PeerCertificate::is_expiry) {
+            self.expired.lock().insert(to, Instant::now());
+        }
+        let mut socket = socket?;
         let own = self.hello(purpose);
         let cluster_id = own.cluster_id;
         self.greet(&mut socket, own).await?;

@@ -111,7 +111,7 @@ impl Session {
         }
         let login = manifest.credentials_of(Role::Auditor)?;
         config.ssl_mode(SslMode::Require).password(login.token.reveal());
-        let (client, connection) = config.connect(trusting(&login.ca)?).await?;
+        let (client, connection) = config.connect(trusting(&login.ca.pem())?).await?;
         task.spawn(connection);
         Ok(Self { client, _connection: task })
     }
