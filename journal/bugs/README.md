@@ -204,6 +204,7 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [951 and 952](bug-951-tokens-by-a-wrong-clock.md): tokens went by one node's wrong clock
 - [953 and 1153](bug-953-revoked-sql-sessions.md): a revoked token's sessions and connections kept their room
 - [954 and 1154](bug-954-renewal-for-other-hosts.md): a renewed certificate could lack the host that is dialled
+- [1202](bug-1202-late-rotation.md): a late rotation ended the token of the one that replaced it
 
 ## Lost disks, founding and recovery
 

@@ -29,7 +29,8 @@ with SecureRig(3) as rig:
     if not until(lambda: pays(3), ends - time.monotonic()):
         undecided("the node did not come back in time")
     while time.monotonic() < ends + 2:
-        pays(3), time.sleep(0.2)
+        pays(3)
+        time.sleep(0.2)
 
     faults = []
     if not until(lambda: pays(1), 30):

@@ -33,7 +33,8 @@ with SecureRig(3) as rig:
         "--out",
         made,
     )
-    os.symlink(made, f"{made}.link"), os.rename(f"{made}.link", rig.certs(1))
+    os.symlink(made, f"{made}.link")
+    os.rename(f"{made}.link", rig.certs(1))
     if PART == "restarted":
         node.kill(15), node.start()
     time.sleep(10)

@@ -12,7 +12,8 @@ from steps import CONTROL, PART, conclude
 with Lab("--secure", "--nodes", 1, "--memory-mib", 256) as lab:
     life = {"expires_in_ms": 40_000} if PART == "expires" else {}
     token, made = lab.ok("/v1/admin/tokens", {"name": "leaked", "role": "auditor", **life})["token"], time.monotonic()
-    sessions, port = [], (lab.node(1)["pg"], lab.info["ca"])
+    sessions: list[Session] = []
+    port = (lab.node(1)["pg"], lab.info["ca"])
     while len(sessions) < 300 and not (session := Session(*port, token)).error:
         sessions.append(session)
     if not sessions:

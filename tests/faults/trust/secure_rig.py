@@ -13,7 +13,7 @@ from rig import Node, Rig, free_port, sh
 
 
 def tallydb(*words: object) -> str:
-    return sh(rigs.BINARY, *words)
+    return str(sh(rigs.BINARY, *words))
 
 
 def new_root() -> tuple[str, str]:
@@ -41,6 +41,9 @@ def call(
 
 class SecureRig(Rig):
     """The authority is in the folder `old`, and each process's files are in `certs/NAME`."""
+
+    ca: Any
+    token: Any
 
     def __init__(self, count: int = 3, **settings: object) -> None:
         super().__init__(count, fs=None, **{"memory_mib": 256, **settings})

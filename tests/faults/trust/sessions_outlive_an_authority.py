@@ -22,7 +22,8 @@ class Relay:
     """Passes connections on to a node's port, and can break those that it has."""
 
     def __init__(self, to: str) -> None:
-        self.listener, self.sockets = socket.create_server(("127.0.0.1", 0)), []
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.sockets: list[socket.socket] = []
         self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
         threading.Thread(target=self.serve, args=[int(to.rsplit(":", 1)[1])], daemon=True).start()
 
@@ -57,7 +58,8 @@ with SecureRig(3) as rig:
     if error := session.error or session.ask(b"Q", QUERY):
         undecided(f"no session: {error}")
 
-    waits, done = [], threading.Event()
+    waits: list[float] = []
+    done = threading.Event()
 
     def pay() -> None:
         while not done.wait(0.02):
@@ -71,7 +73,8 @@ with SecureRig(3) as rig:
         rig.change_authority()
     time.sleep(5)
     faults = [] if payer.is_alive() else ["a payment failed"]
-    done.set(), payer.join()
+    done.set()
+    payer.join()
 
     for node in rig[2], rig[3]:
         node.kill(15), node.start()

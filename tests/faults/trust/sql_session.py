@@ -9,11 +9,13 @@ class Session:
     def __init__(self, address: str, ca: str, token: str) -> None:
         host, port = address.rsplit(":", 1)
         plain = socket.create_connection((host, int(port)), timeout=30)
-        plain.sendall(struct.pack(">II", 8, 80877103)), plain.recv(1)
+        plain.sendall(struct.pack(">II", 8, 80877103))
+        plain.recv(1)
         self.socket = ssl.create_default_context(cafile=ca).wrap_socket(plain, server_hostname=host)
         self.input = self.socket.makefile("rb")
         startup = struct.pack(">I", 3 << 16) + b"user\0auditor\0\0"
-        self.socket.sendall(struct.pack(">I", len(startup) + 4) + startup), self.input.read(9)
+        self.socket.sendall(struct.pack(">I", len(startup) + 4) + startup)
+        self.input.read(9)
         self.error = self.ask(b"p", token)
 
     def ask(self, kind: bytes, text: str) -> str | None:
@@ -32,4 +34,5 @@ class Session:
         return error or "closed"
 
     def close(self) -> None:
-        self.input.close(), self.socket.close()
+        self.input.close()
+        self.socket.close()
