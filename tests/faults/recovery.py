@@ -7,8 +7,10 @@ from typing import Any
 from lab import undecided, until
 from rig import Rig
 
-# How a plan begins that claims to lose nothing.
-ALL_COMMITS = "The disks have every commit"
+
+def claims_every_commit(plan: str) -> bool:
+    """By what `recover plan` has printed."""
+    return "may lack commits" not in plan
 
 
 def step(rig: Rig, *args: object) -> str:

@@ -103,7 +103,7 @@ def root() -> None:
     for node in rig.all:
         as_user("recover", "inspect", "--config", node.file, "--out", f"{node.file}.json")
     plan = as_user("recover", "plan", "--out", f"{rig.dir}/plan.json", *(f"{node.file}.json" for node in rig.all))
-    if recovery.ALL_COMMITS not in plan:
+    if not recovery.claims_every_commit(plan):
         holds(plan.splitlines()[0])
     start(AS_USER)
     left = int(rig.ok("/v1/accounts/2")["balance"])

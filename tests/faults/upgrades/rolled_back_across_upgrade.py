@@ -47,7 +47,7 @@ with Rig(3, memory_mib=256) as rig:
         recovery.step(rig, "recover", "inspect", "--config", node.file, "--out", f"{node.file}.json")
     inspections = [f"{node.file}.json" for node in rig.all]
     plan = recovery.step(rig, "recover", "plan", "--out", f"{rig.dir}/plan.json", *inspections)
-    if recovery.ALL_COMMITS not in plan:
+    if not recovery.claims_every_commit(plan):
         holds(plan.splitlines()[0])
     recovery.go_on_without(rig, [])
     left = int(rig.ok("/v1/accounts/2")["balance"])
