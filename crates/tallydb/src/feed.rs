@@ -9,6 +9,7 @@ use serde_json::json;
 use tally_client::{AccountId, Client, Invalid, Timestamp, until_answered};
 use tally_events::{Delivery, Error, EventPage, Selection, SinkArgs, Source};
 use tally_server::{ClusterArgs, proto::Change};
+use tally_types::Denial;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
@@ -92,6 +93,9 @@ impl Verb for Feed {
             | Error::OtherHistory { .. }
             | Error::OtherHistoryAndUse { .. }
             | Error::NewAcrossGap { .. } => No(error.to_string()).into(),
+            Error::OtherToken { .. } => {
+                anyhow::Error::from(tally_client::Error::Denied(Denial::Forbidden)).context(error)
+            }
             Error::Refused { .. } => error.into(),
         })
     }

@@ -14,7 +14,7 @@ use tokio::{
 use crate::{
     Error, Event, Selection, SinkArgs, Source,
     metrics::Metrics,
-    ownership::{self, Progress},
+    ownership::{self, Progress, keep_saved},
     sender::Sender,
     sink::EitherSink,
 };
@@ -80,12 +80,26 @@ impl Delivery {
             Source::new(client, &Selection { start: Some(Start::Cursor(cursor)), ..selection })?;
         let progress = Cell::new(Progress { cursor, last_event: Timestamp::ZERO });
         metrics.lag.set(cursor.moment());
+        let saved_partitions = own.saved.partitions();
+        let count = select! {
+            count = sender.open() => count?,
+            Err(error) = keep_saved(client, (&mut own, saved_partitions), &progress, &metrics) => return Err(error),
+            () = &mut stop => return Ok(()),
+        };
+        let mut partitions = None;
+        if let Some(count) = count {
+            let settled = select! {
+                settled = ownership::settle_partitions(client, &mut own, count) => settled?,
+                () = &mut stop => return Ok(()),
+            };
+            sender.use_partitions(*partitions.insert(settled));
+        }
         let (ending, is_complete) = select! {
             ending = pump(source, &mut sender, &progress, &metrics) => {
                 let is_complete = ending.is_ok();
                 (ending, is_complete)
             }
-            Err(error) = ownership::keep_saved(client, &mut own, &progress, &metrics) => return Err(error),
+            Err(error) = keep_saved(client, (&mut own, partitions), &progress, &metrics) => return Err(error),
             () = &mut stop => (Ok(()), false),
         };
 

@@ -10,6 +10,7 @@ mod topic;
 use std::{
     cell::Cell,
     collections::BTreeMap,
+    num::NonZeroU32,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -17,6 +18,7 @@ use std::{
 use kafka_protocol::ResponseError;
 use rustls::ClientConfig;
 use tally_client::Invalid;
+use tally_ledger::named_cursor::Partitions;
 
 pub(crate) use self::login::SaslArgs;
 use self::{
@@ -41,6 +43,7 @@ pub(crate) struct Kafka {
     /// With the time of its last check.
     connection: Option<(Topic, Instant)>,
     has_warned: bool,
+    partitions: Option<Partitions>,
     /// For each partition, the number of the first event that it may still lack. So a retry for one partition's
     /// sake repeats nothing in the others.
     acknowledged: Vec<Cell<u64>>,
@@ -55,8 +58,8 @@ impl Kafka {
             Invalid::new("--to", problem)
         })?;
         let connector = Connector { tls: tls.map(Arc::new), login: sasl.login()? };
-        let (connection, has_warned, acknowledged) = Default::default();
-        Ok(Self { brokers, topic, connector, connection, has_warned, acknowledged })
+        let (connection, has_warned, partitions, acknowledged) = Default::default();
+        Ok(Self { brokers, topic, connector, connection, has_warned, partitions, acknowledged })
     }
 
     /// The same however the brokers were listed.
@@ -101,15 +104,26 @@ impl Sink for Kafka {
         (MAX_EVENTS, MAX_BYTES)
     }
 
+    async fn open(&mut self) -> Result<Option<NonZeroU32>, Failure> {
+        let connection = self.take_connection().await?;
+        Ok(Some(self.connection.insert(connection).0.partition_count()))
+    }
+
+    fn use_partitions(&mut self, partitions: Partitions) {
+        self.partitions = Some(partitions);
+    }
+
     async fn send(&mut self, first: u64, events: &[Event]) -> Result<(), Failure> {
         let (mut topic, checked) = self.take_connection().await?;
         let count = topic.partition_count();
-        if self.acknowledged.len() != count as usize {
-            self.acknowledged = vec![Cell::new(0); count as usize];
+        if self.acknowledged.len() != count.get() as usize {
+            self.acknowledged = vec![Cell::new(0); count.get() as usize];
         }
         let mut batches = BTreeMap::<_, Vec<_>>::new();
         for (number, event) in (first..).zip(events) {
-            let partition = partition_of(event, count);
+            // A topic has fewer only if it has been made anew.
+            let used = self.partitions.map_or(count, |it| it.count_at(event.timestamp).min(count));
+            let partition = partition_of(event, used);
             if number >= self.acknowledged[partition as usize].get() {
                 batches.entry(partition).or_default().push(event);
             }
@@ -137,7 +151,7 @@ fn is_refusal(error: &anyhow::Error) -> bool {
 }
 
 /// As Kafka's own producer chooses it, so that the topic can be joined with others that have accounts as keys.
-fn partition_of(event: &Event, count: u32) -> i32 {
+fn partition_of(event: &Event, count: NonZeroU32) -> i32 {
     let hash = murmur2::murmur2(key_of(event).as_bytes(), murmur2::KAFKA_SEED);
     ((hash & 0x7fff_ffff) % count).cast_signed()
 }

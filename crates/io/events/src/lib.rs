@@ -49,6 +49,11 @@ pub enum Error {
     Invalid(#[from] Invalid),
     #[error("another process has taken over this name")]
     TakenOver,
+    #[error(
+        "this name belongs to the token {token}, and no other that only reads may take it. Use that \
+         token, or choose a new name. To begin where this one is, add --cursor {cursor}"
+    )]
+    OtherToken { token: String, cursor: Cursor },
     #[error("this name has been removed")]
     Removed,
     #[error(

@@ -7,8 +7,9 @@
 //! To tell which, a batch that keeps failing is followed at once by a *probe*, which is a smaller one. Batches stay small
 //! only if the probe is taken.
 
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZeroU32, sync::Arc, time::Duration};
 
+use tally_ledger::named_cursor::Partitions;
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -53,6 +54,27 @@ pub(crate) struct Sender<S> {
 impl<S: Sink> Sender<S> {
     pub fn new(sink: S, skipped: Vec<String>, metrics: Arc<Metrics>) -> Self {
         Self { max_bytes: sink.max_batch().1, threshold: 0, sink, skipped, metrics, next: 0 }
+    }
+
+    /// [Opens](Sink::open) the sink, however long that takes.
+    pub async fn open(&mut self) -> Result<Option<NonZeroU32>, Error> {
+        let mut backoff = Backoff::default();
+        loop {
+            let problem = match timeout(SEND_TIMEOUT, self.sink.open()).await {
+                Ok(Ok(count)) => return Ok(count),
+                Ok(Err(Failure::Unfit(invalid))) => return Err(invalid.into()),
+                Ok(Err(Failure::Refused(problem) | Failure::Unavailable(problem, _))) => problem,
+                Err(_) => silence(),
+            };
+            self.metrics.sink_failures.inc();
+            tracing::warn!("the sink has not taken a connection: {problem}; trying again");
+            sleep(backoff.next_pause()).await;
+        }
+    }
+
+    /// See [`Sink::use_partitions`].
+    pub fn use_partitions(&mut self, partitions: Partitions) {
+        self.sink.use_partitions(partitions);
     }
 
     /// Has some of the first of `events` acknowledged, and returns how many.
@@ -121,7 +143,7 @@ impl<S: Sink> Sender<S> {
                     }
                     (problem, wait)
                 }
-                Err(_) => (format!("it did not answer within {SEND_TIMEOUT:?}"), None),
+                Err(_) => (silence(), None),
             };
             self.metrics.sink_failures.inc();
             let (id, more) = (first.id(), count - 1);
@@ -137,6 +159,10 @@ impl<S: Sink> Sender<S> {
         let grown = doubled.max(self.max_bytes + self.max_bytes.div_ceil(GROWTH));
         self.max_bytes = grown.min(self.sink.max_batch().1);
     }
+}
+
+fn silence() -> String {
+    format!("it did not answer within {SEND_TIMEOUT:?}")
 }
 
 /// As many of `events` as fit, but at least one, and their bytes.

@@ -1,10 +1,10 @@
 //! The flags that name a sink, and what the two kinds have in common.
 
-use std::{env, time::Duration};
+use std::{env, num::NonZeroU32, time::Duration};
 
 use ring::digest::{SHA256, digest};
 use tally_client::Invalid;
-use tally_ledger::named_cursor::MAX_SINK_BYTES;
+use tally_ledger::named_cursor::{MAX_SINK_BYTES, Partitions};
 
 use crate::{
     Event,
@@ -32,6 +32,14 @@ pub struct SinkArgs {
 pub(crate) trait Sink {
     /// The most events and bytes that it is sent at once.
     fn max_batch(&self) -> (usize, usize);
+
+    /// Connects, if it can do that with no event. Returns its count of partitions, if it has such a thing.
+    async fn open(&mut self) -> Result<Option<NonZeroU32>, Failure> {
+        Ok(None)
+    }
+
+    /// Has it spread all events from now on over these partitions.
+    fn use_partitions(&mut self, _: Partitions) {}
 
     /// Returns once all of `events` are acknowledged. Events are numbered, and the first has the number `first`. After an
     /// error, or if the future is dropped, the next call begins with the same event.
@@ -96,6 +104,20 @@ impl Sink for EitherSink {
         match self {
             Self::Kafka(kafka) => kafka.max_batch(),
             Self::Webhook(webhook) => webhook.max_batch(),
+        }
+    }
+
+    async fn open(&mut self) -> Result<Option<NonZeroU32>, Failure> {
+        match self {
+            Self::Kafka(kafka) => kafka.open().await,
+            Self::Webhook(webhook) => webhook.open().await,
+        }
+    }
+
+    fn use_partitions(&mut self, partitions: Partitions) {
+        match self {
+            Self::Kafka(kafka) => kafka.use_partitions(partitions),
+            Self::Webhook(webhook) => webhook.use_partitions(partitions),
         }
     }
 

@@ -119,7 +119,12 @@ mod tests {
             has_entries: false,
             accounts: ALL_ACCOUNTS,
         };
-        let old = SavedCursor { subscription: to("here"), owner: 1, cursor: at(&first, 50) };
+        let old = SavedCursor {
+            subscription: to("here"),
+            owner: 1,
+            cursor: at(&first, 50),
+            extension: None,
+        };
         let offered = at(&second, 50);
         for start in [None, Some(Start::Cursor(offered))] {
             let said = resumption(&old, &to("there"), start, &second).unwrap_err().to_string();

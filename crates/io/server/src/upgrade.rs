@@ -32,6 +32,11 @@ impl Upgrade {
         self.format.pinned()
     }
 
+    /// See [`NodeFormat::allows`].
+    pub fn allows(&self, format: u8) -> bool {
+        self.format.allows(format)
+    }
+
     /// Pins each format that the directory asks for. It returns only if this release can no longer run in the cluster.
     pub async fn follow(&self, dir: Arc<DataDir>) -> anyhow::Result<Infallible> {
         loop {

@@ -34,7 +34,7 @@ fn take(scene: &mut Scene, owner: u64, start: Cursor) -> NamedCursor {
             accounts: ALL_ACCOUNTS,
         };
         let cursor = old.as_ref().map_or(start, |old| old.cursor);
-        let new = SavedCursor { subscription, owner, cursor };
+        let new = SavedCursor { subscription, owner, cursor, extension: None };
         Ok(client.raw.take_cursor(&name(), old.as_ref(), &new).await?.unwrap())
     })
 }

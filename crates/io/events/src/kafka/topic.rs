@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    num::NonZeroU32,
     ops::RangeInclusive,
     time::{Duration, UNIX_EPOCH},
 };
@@ -90,8 +91,9 @@ impl Topic {
     }
 
     /// A partition's number is its place, so one that the brokers have left out still counts.
-    pub fn partition_count(&self) -> u32 {
-        self.leaders.last_key_value().map_or(0, |(last, _)| last.unsigned_abs()) + 1
+    pub fn partition_count(&self) -> NonZeroU32 {
+        let last = self.leaders.last_key_value().map_or(0, |(last, _)| last.unsigned_abs());
+        NonZeroU32::MIN.saturating_add(last)
     }
 
     pub async fn cleanup(&mut self) -> anyhow::Result<Cleanup> {

@@ -8,7 +8,10 @@ use tally_client::grpc::proto::{
     Batch, MemberAddress, MembersRequest, MembersResponse, routing_server,
 };
 use tally_client::grpc::{state_format, state_node, states_import};
-use tally_ledger::{Access, named_cursor};
+use tally_ledger::{
+    Access,
+    named_cursor::{self, Extension, Saver},
+};
 use tally_security::Permission;
 use tally_types::{
     Call, CallId, Contents, DataRequest, Denial, NodeId, Overload, RangeRequest, Rejection, Reply,
@@ -79,7 +82,8 @@ impl routing_server::Routing for Routing {
         let span =
             grant.as_ref().zip(from).map_or_else(Span::none, |(grant, from)| grant.span(from.0));
         let tenant = caller.tenant;
-        let guard = SessionGuard { caller, span, connection, saves: self.saves.clone() };
+        let (saves, upgrade) = (self.saves.clone(), self.upgrade.clone());
+        let guard = SessionGuard { caller, span, connection, saves, upgrade };
         let receiver = runtime.spawn(async move {
             let session = async {
                 tokio::select! {
@@ -138,10 +142,11 @@ struct SessionGuard {
     /// An operator's task takes many calls, so a connection logs only the first call of each task.
     connection: Arc<Connection>,
     saves: Arc<SaveLimit>,
+    upgrade: Arc<Upgrade>,
 }
 
 impl SessionGuard {
-    fn permit(&self, request: &tally_types::Request) -> Result<(), Rejection> {
+    fn permit(&self, request: &mut tally_types::Request) -> Result<(), Rejection> {
         let invalid = |invalid: tally_ledger::Invalid| Rejection::Invalid(invalid.to_string());
         // All that follows reads memos.
         tally_ledger::admit_memos(request).map_err(invalid)?;
@@ -153,16 +158,23 @@ impl SessionGuard {
             return Err(Rejection::Denied(Denial::Forbidden));
         }
         tally_ledger::user_keys::admit(request).map_err(invalid)?;
-        if !self.caller.role.may(Permission::Write)
-            && named_cursor::is_write(request)
-            && self.caller.name.as_ref().is_some_and(|it| !self.saves.allows(it, Instant::now()))
-        {
-            return Err(Rejection::Overloaded(Overload::WriteRate));
+        if let Some(op) = named_cursor::write_of(request) {
+            self.permit_save(op)?;
         }
         if matches!(need, Permission::Audit | Permission::Administer) {
             self.log(request);
         }
         Ok(())
+    }
+
+    fn permit_save(&self, op: &mut tally_types::Op) -> Result<(), Rejection> {
+        let (name, may_write) =
+            (self.caller.name.as_ref(), self.caller.role.may(Permission::Write));
+        if !may_write && name.is_some_and(|it| !self.saves.allows(it, Instant::now())) {
+            return Err(Rejection::Overloaded(Overload::WriteRate));
+        }
+        let saver = Saver { token: self.caller.name.as_deref(), may_write };
+        saver.authorize(op, self.upgrade.allows(Extension::FORMAT))
     }
 
     fn log(&self, request: &tally_types::Request) {
@@ -258,7 +270,7 @@ fn admit(
             admitted.push(take_call(bytes, &guard.caller)?);
         }
         let call = admitted.last_mut().expect("it was just added");
-        if let Err(rejection) = guard.permit(&call.request) {
+        if let Err(rejection) = guard.permit(&mut call.request) {
             refused.push(Reply { id: call.id, result: Err(rejection) });
             admitted.pop();
         } else if let Some(tenant) = guard.caller.tenant {
