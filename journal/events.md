@@ -39,7 +39,7 @@ So a name from another history stops once, until the operator gives the cursor t
 ## Ids
 
 A timestamp and a position within it would be shorter, and would sort. But the position depends on the span, so two spans that share a topic would give two transfers of one batch the same id.
-The id therefore hashes what names the change. The hash is cryptographic, since the sender of a batch chooses its transfers' ids.
+The id therefore hashes what names the change. The hash is cryptographic, since the sender of a batch chooses its transfers' ids. What a tenant sees in part has [an id of its own](event-ids.md).
 
 ## Entries
 

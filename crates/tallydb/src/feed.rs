@@ -141,10 +141,12 @@ impl Feed {
                     Change::from(event).write_line(&mut lines);
                     lines.push(b'\n');
                 }),
-                EventPage::Entries(_) => page.encode().iter().for_each(|event| {
-                    lines.extend_from_slice(&event.json);
-                    lines.push(b'\n');
-                }),
+                EventPage::Entries(_) => {
+                    for event in page.encode(source.id_switch(&page).await?) {
+                        lines.extend_from_slice(&event.json);
+                        lines.push(b'\n');
+                    }
+                }
             }
             if self.print_cursors {
                 let cursor = page.cursor();

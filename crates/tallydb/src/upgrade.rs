@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use serde_json::json;
-use tally_client::{Client, Error, SendingAgain, Via, with_retries};
+use tally_client::{Client, Error, SendingAgain, Via, feed::IdSwitch, with_retries};
 use tally_ledger::SentAgain;
 use tally_types::{ClusterFormat, Duty, FormatStatus, NodeStatus, Order};
 use tokio::time::sleep;
@@ -65,6 +65,8 @@ impl Verb for Upgrade {
                     "the cluster goes on by itself once every node is up on the newer release";
                 return Err(Unfinished(Error::Unavailable)).context(advice);
             }
+            // Books that are shut, fenced or full make it later, if ever.
+            _ = tokio::time::timeout(REPORT_TIMEOUT, IdSwitch::of(client.clone()).wait()).await;
         }
         standing.print(output)
     }

@@ -1,5 +1,5 @@
-"""One partition has taken its share of a batch, and another has not. Partitions are then added. The first arrivals must still be
-in order within each partition, and later events must come to use the new one.
+"""One partition has taken its share of a batch, and another has not. Partitions are then added. The first arrivals must
+still be in order within each partition, and later events must come to use the new one.
 
 The batch stops at an event that is too large, which is then skipped. With --control, no partition is added.
 """

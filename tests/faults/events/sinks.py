@@ -21,7 +21,8 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any, Self
 
-from lab import BINARY, Lab, broken, holds, transfer, undecided, until
+import lab as labs
+from lab import Lab, broken, holds, transfer, undecided, until
 
 Event = dict[str, Any]
 KEY = b"a key of thirty-two bytes, or so"
@@ -92,7 +93,7 @@ class Feeder:
         settings = os.environ | {"TALLYDB_WEBHOOK_SECRET": SECRET, "NO_PROXY": "*"} | variables
         if token:
             settings["TALLYDB_TOKEN"] = lab.info["tokens"].get(token, token)
-        command = [BINARY, "feed", "--dir", lab.dir, "--to", to, "--name", name, *map(str, flags)]
+        command = [labs.BINARY, "feed", "--dir", lab.dir, "--to", to, "--name", name, *map(str, flags)]
         with self.log.open("a") as log:
             self.process = subprocess.Popen(command, env=settings, stdout=log, stderr=log)
 

@@ -95,6 +95,7 @@ fn admit_data(request: &DataRequest) -> Result<(), Invalid> {
         DataRequest::Find(key) => {
             require(keys::parse_record(key).is_some(), "key", "does not name a record")
         }
+        DataRequest::Read { key, .. } if *key == keys::id_switch() => Ok(()),
         DataRequest::Read { key, .. } if is_about_account(key) => Ok(()),
         DataRequest::Read { key, .. } if keys::is_of_all_dates(key) => Ok(()),
         DataRequest::Read { key, .. } if [keys::origin(), keys::calendar()].contains(key) => Ok(()),

@@ -33,6 +33,7 @@
 //! 0d | 01                                       whether the books came from an export, and which
 //! 0d | 02 | account | age | hash                a capture of format 9 that took nothing from this account of its hold
 //! 0d | 03                                       the calendar
+//! 0d | 04                                       the id switch of events
 //! 0d | 08                                       that what the last restore or recovery lost has been sent again
 //! 0e | name                                     a named cursor
 //! 0f | namespace, big-endian | name             the same, of a tenant
@@ -250,6 +251,11 @@ pub fn calendar() -> Key {
 /// The key of [`SentAgain`](crate::SentAgain).
 pub fn sent_again() -> Key {
     Key::new(&[PROVENANCE_PREFIX, 8])
+}
+
+/// The key of the [id switch](crate::id_switch).
+pub fn id_switch() -> Key {
+    Key::new(&[PROVENANCE_PREFIX, 4])
 }
 
 /// The names that start with `prefix`, in all namespaces.

@@ -136,6 +136,7 @@ pub mod excerpt;
 pub mod feed;
 mod founding;
 mod hold;
+pub mod id_switch;
 mod ids;
 pub mod imported;
 mod invalid;

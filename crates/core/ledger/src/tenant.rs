@@ -176,6 +176,7 @@ impl Tenant {
             }
             DataRequest::Read { key, .. } if *key == keys::calendar() => Access::Direct,
             DataRequest::Write(op) => Access::direct_if(self.owns(&op.key)),
+            DataRequest::Read { key, .. } if *key == keys::id_switch() => Access::Direct,
             DataRequest::Read { key, .. } if **key == [keys::PERIOD_PREFIX] => Access::Direct,
             DataRequest::Read { key, .. } if *key == keys::sent_again() => Access::Direct,
             DataRequest::Read { key, .. } if keys::is_unique(key) => Access::Mediated,

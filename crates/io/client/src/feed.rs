@@ -15,6 +15,7 @@
 //! [`tally_ledger::feed`] says how it works, and has the logic. This module makes the calls.
 
 mod entries;
+mod id_switch;
 mod reader;
 
 use std::{
@@ -35,8 +36,8 @@ use tally_ledger::{
 use tally_types::{Failure, Fenced, History, Request, Response, Timestamp};
 use tokio::sync::Semaphore;
 
-pub use self::entries::EntryFeed;
 use self::reader::{Reader, Resources, Scope};
+pub use self::{entries::EntryFeed, id_switch::IdSwitch};
 use crate::{Client, Expected, Runtime, Session, Via, history::place_of};
 
 /// The whole feed.

@@ -118,6 +118,12 @@ impl Delivery {
     }
 }
 
+async fn begin_encoding(source: &mut Source) -> Result<Option<Encoding>, Error> {
+    let Some(page) = source.next().await? else { return Ok(None) };
+    let (switch, cursor) = (source.id_switch(&page).await?, page.cursor());
+    Ok(Some((spawn_blocking(move || page.encode(switch)), cursor)))
+}
+
 /// Reads, encodes and sends side by side. If the feed fails for good, what has been read is still delivered.
 async fn pump(
     mut source: Source,
@@ -128,14 +134,11 @@ async fn pump(
     let (ahead, mut pages) = mpsc::channel::<Result<Encoding, Error>>(PAGES_AHEAD);
     let reading = async move {
         while let Ok(room) = ahead.reserve().await {
-            match source.next().await {
-                Ok(Some(page)) => {
-                    let cursor = page.cursor();
-                    room.send(Ok((spawn_blocking(move || page.encode()), cursor)));
-                }
+            match begin_encoding(&mut source).await {
+                Ok(Some(encoding)) => room.send(Ok(encoding)),
                 Ok(None) => break,
                 Err(error) => {
-                    room.send(Err(error.into()));
+                    room.send(Err(error));
                     break;
                 }
             }

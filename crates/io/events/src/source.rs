@@ -4,7 +4,7 @@ use std::{ops::RangeInclusive, time::Duration};
 
 use tally_client::{
     AccountId, Client, Cursor, Error, Invalid, Start, Timestamp,
-    feed::{self, AccountEntry, EntryFeed, Feed, MAX_CHANGES, Page},
+    feed::{self, AccountEntry, EntryFeed, Feed, IdSwitch, MAX_CHANGES, Page},
     until_answered,
 };
 
@@ -32,6 +32,7 @@ pub struct Selection {
 #[derive(Debug)]
 pub struct Source {
     feed: EitherFeed,
+    id_switch: IdSwitch,
     end: Timestamp,
     has_ended: bool,
 }
@@ -58,7 +59,7 @@ impl Source {
             false => EitherFeed::Changes(client.feed(accounts, start)?.into()),
             true => EitherFeed::Entries(client.entry_feed(accounts, start)?.into()),
         };
-        Ok(Self { feed, end, has_ended: false })
+        Ok(Self { feed, id_switch: IdSwitch::of(client.clone()), end, has_ended: false })
     }
 
     /// Where the next page begins.
@@ -86,6 +87,12 @@ impl Source {
             }
         };
         Ok(Some(page))
+    }
+
+    /// What one of its pages needs to [be encoded](EventPage::encode). It asks only if a tenant sees some of that in part.
+    pub async fn id_switch(&mut self, page: &EventPage) -> Result<Option<Timestamp>, Error> {
+        let Some(last) = page.last_partial() else { return Ok(None) };
+        until_answered(async || self.id_switch.moment(last).await).await
     }
 
     /// Takes off what is later than the end.
@@ -116,11 +123,27 @@ impl EventPage {
         }
     }
 
-    /// Gives each item its id and its JSON.
-    pub fn encode(&self) -> Vec<Event> {
+    fn last_partial(&self) -> Option<Timestamp> {
         match self {
-            Self::Changes(page) => page.events.iter().map(Event::from).collect(),
-            Self::Entries(page) => page.events.iter().map(Event::from).collect(),
+            Self::Changes(page) => {
+                page.events.iter().rfind(|it| it.excerpted_for().is_some()).map(|it| it.timestamp)
+            }
+            Self::Entries(page) => {
+                let mut entries = page.events.iter().map(|it| &it.entry);
+                entries.rfind(|it| it.transfer.is_none()).map(|it| it.timestamp)
+            }
+        }
+    }
+
+    /// Gives each item its id and its JSON. The `switch` is what [`Source::id_switch`] says of this page.
+    pub fn encode(&self, switch: Option<Timestamp>) -> Vec<Event> {
+        match self {
+            Self::Changes(page) => {
+                page.events.iter().map(|it| Event::of_change(it, switch)).collect()
+            }
+            Self::Entries(page) => {
+                page.events.iter().map(|it| Event::of_entry(it, switch)).collect()
+            }
         }
     }
 }

@@ -166,6 +166,7 @@ impl Server {
         let metrics = Metrics::new(&config, self.identity.as_ref());
         let stop = CancellationToken::new();
         gates::start([&gateway, &unlimited], peers.clone(), &dir, &config.cluster);
+        tokio::spawn(tally_client::feed::IdSwitch::of(unlimited.clone()).run(dir.format()));
         let api = Arc::new(Api::new(
             &gateway,
             &unlimited,

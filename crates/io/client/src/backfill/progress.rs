@@ -8,9 +8,13 @@ use tally_ledger::{
     keys,
 };
 use tally_types::{Contents, DataRequest, Position, Response, Timestamp, When};
+use tokio::time::timeout;
 
 use super::Backfill;
-use crate::{Client, Cluster, Via, restore::peek_contents};
+use crate::{Client, Cluster, Via, feed::IdSwitch, restore::peek_contents};
+
+/// The gate opens even if the [`IdSwitch`] cannot be made in this time.
+const SWITCH_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The row of progress.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,7 +86,10 @@ impl Backfill {
             Ok(Some(stored)) if stored.next().is_none() || self.are_newer(&stored) => Some(stored),
             _ => read_backfill(client, When::Now, Via::Route).await?,
         };
-        Ok(stored.inspect(|stored| self.note(stored)))
+        if let Some(stored) = &stored {
+            self.note(stored).await;
+        }
+        Ok(stored)
     }
 
     /// Stores `new` in place of `old`. Returns whether the row still had that.
@@ -94,7 +101,7 @@ impl Backfill {
         let client = &self.0.client;
         match client.call(new.replacing(old)).await? {
             Response::Written { timestamp, refusal: None } => {
-                self.note(&judge_backfill(client, new.clone(), timestamp, Via::Route).await?);
+                self.note(&judge_backfill(client, new.clone(), timestamp, Via::Route).await?).await;
                 Ok(true)
             }
             Response::Written { .. } => self.read_progress().await.map(|_| false),
@@ -123,7 +130,16 @@ impl Backfill {
         Ok(())
     }
 
-    fn note(&self, stored: &Stored) {
+    /// Returns once the books are known not to be blank.
+    pub(crate) async fn wait_for_books(&self) {
+        self.0.has_begun.wait().await;
+    }
+
+    async fn note(&self, stored: &Stored) {
+        if !self.0.has_begun.initialized() {
+            // So even the first payment in new or restored books comes after the switch.
+            _ = timeout(SWITCH_TIMEOUT, IdSwitch::of(self.0.client.clone()).make()).await;
+        }
         let is_done = stored.next().is_none() || self.are_newer(stored);
         if let Some(through) = stored.progress.through().or(is_done.then_some(Timestamp::ZERO)) {
             _ = self.0.through.set(through);

@@ -1,0 +1,25 @@
+"""Payments debit the platform and accounts of two tenants, in a cluster that is new. The events of all three go to one
+receiver. No id may stand for two events, and an event that several see whole has one id.
+
+With --control, each payment stays within one span.
+"""
+
+from lab import Lab, holds
+from sinks import SMALL, Feeder, Receiver, expect, first_arrivals
+from steps import CONTROL
+from tenants import add_tenants, trade
+
+with Lab(*SMALL, "--secure") as lab:
+    trade(lab, "first", is_shared=not CONTROL)
+    sink, tokens = Receiver(), ["auditor", *add_tenants(lab)]
+    for token in tokens:
+        Feeder(lab, sink.url, "changes", "--once", token=token).ends()
+        Feeder(lab, sink.url, "entries", "--once", "--entries", token=token).ends()
+
+kept = first_arrivals(sink.arrivals)
+# A capture that takes nothing from either tenant looks the same to both, and is still an event for each.
+twice = [event for event in kept if kept.count(event) > 1]
+expect([it["id"] for it in twice] == ([] if CONTROL else ["first-part"] * 2), f"events have two ids: {twice}")
+fees = [[leg["amount"] for leg in it["legs"]] for it in kept if it["kind"] == "transfer" and it["id"] == "first-fees"]
+expect(CONTROL or fees[1:] == [["-30"], ["-70"]], f"a receiver that drops repeated ids has kept {fees}")
+holds(f"{len(sink.arrivals)} arrivals of {len(kept)} events, each under an id of its own")
