@@ -115,13 +115,13 @@ pub(crate) async fn settle_partitions(
     Ok(partitions)
 }
 
-/// Sees to it that the row has an extension with these `partitions`, if the format allows one.
+/// Sees to it that the row has an extension with these `partitions`, if the format is known to allow one.
 async fn extend(
     client: &Client,
     own: &mut NamedCursor,
     partitions: Option<Partitions>,
 ) -> Result<Result<(), Lost>, tally_client::Error> {
-    if own.saved.extension.is_none() && !may_extend(client).await? {
+    if own.saved.extension.is_none() && may_extend(client).await != Ok(true) {
         return Ok(Ok(()));
     }
     while own.saved.extension.is_none() || own.saved.partitions() != partitions {
