@@ -9,6 +9,7 @@ use serde_json::json;
 use tally_client::{AccountId, Client, Invalid, Timestamp, until_answered};
 use tally_events::{Delivery, Error, EventPage, Selection, SinkArgs, Source};
 use tally_server::{ClusterArgs, proto::Change};
+use tally_types::Denial;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
@@ -92,6 +93,9 @@ impl Verb for Feed {
             | Error::OtherHistory { .. }
             | Error::OtherHistoryAndUse { .. }
             | Error::NewAcrossGap { .. } => No(error.to_string()).into(),
+            Error::OtherToken { .. } => {
+                anyhow::Error::from(tally_client::Error::Denied(Denial::Forbidden)).context(error)
+            }
             Error::Refused { .. } => error.into(),
         })
     }
@@ -137,10 +141,12 @@ impl Feed {
                     Change::from(event).write_line(&mut lines);
                     lines.push(b'\n');
                 }),
-                EventPage::Entries(_) => page.encode().iter().for_each(|event| {
-                    lines.extend_from_slice(&event.json);
-                    lines.push(b'\n');
-                }),
+                EventPage::Entries(_) => {
+                    for event in page.encode(source.id_switch(&page).await?) {
+                        lines.extend_from_slice(&event.json);
+                        lines.push(b'\n');
+                    }
+                }
             }
             if self.print_cursors {
                 let cursor = page.cursor();

@@ -14,7 +14,7 @@ use tokio::{
 use crate::{
     Error, Event, Selection, SinkArgs, Source,
     metrics::Metrics,
-    ownership::{self, Progress},
+    ownership::{self, Progress, keep_saved},
     sender::Sender,
     sink::EitherSink,
 };
@@ -80,12 +80,26 @@ impl Delivery {
             Source::new(client, &Selection { start: Some(Start::Cursor(cursor)), ..selection })?;
         let progress = Cell::new(Progress { cursor, last_event: Timestamp::ZERO });
         metrics.lag.set(cursor.moment());
+        let saved_partitions = own.saved.partitions();
+        let count = select! {
+            count = sender.open() => count?,
+            Err(error) = keep_saved(client, (&mut own, saved_partitions), &progress, &metrics) => return Err(error),
+            () = &mut stop => return Ok(()),
+        };
+        let mut partitions = None;
+        if let Some(count) = count {
+            let settled = select! {
+                settled = ownership::settle_partitions(client, &mut own, count) => settled?,
+                () = &mut stop => return Ok(()),
+            };
+            sender.use_partitions(*partitions.insert(settled));
+        }
         let (ending, is_complete) = select! {
             ending = pump(source, &mut sender, &progress, &metrics) => {
                 let is_complete = ending.is_ok();
                 (ending, is_complete)
             }
-            Err(error) = ownership::keep_saved(client, &mut own, &progress, &metrics) => return Err(error),
+            Err(error) = keep_saved(client, (&mut own, partitions), &progress, &metrics) => return Err(error),
             () = &mut stop => (Ok(()), false),
         };
 
@@ -104,6 +118,12 @@ impl Delivery {
     }
 }
 
+async fn begin_encoding(source: &mut Source) -> Result<Option<Encoding>, Error> {
+    let Some(page) = source.next().await? else { return Ok(None) };
+    let (switch, cursor) = (source.id_switch(&page).await?, page.cursor());
+    Ok(Some((spawn_blocking(move || page.encode(switch)), cursor)))
+}
+
 /// Reads, encodes and sends side by side. If the feed fails for good, what has been read is still delivered.
 async fn pump(
     mut source: Source,
@@ -114,14 +134,11 @@ async fn pump(
     let (ahead, mut pages) = mpsc::channel::<Result<Encoding, Error>>(PAGES_AHEAD);
     let reading = async move {
         while let Ok(room) = ahead.reserve().await {
-            match source.next().await {
-                Ok(Some(page)) => {
-                    let cursor = page.cursor();
-                    room.send(Ok((spawn_blocking(move || page.encode()), cursor)));
-                }
+            match begin_encoding(&mut source).await {
+                Ok(Some(encoding)) => room.send(Ok(encoding)),
                 Ok(None) => break,
                 Err(error) => {
-                    room.send(Err(error.into()));
+                    room.send(Err(error));
                     break;
                 }
             }
