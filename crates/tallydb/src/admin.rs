@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use serde_json::{Value, json};
 use tally_client::{
-    AccountId, Client, Error, NodeId, RangeId, RangeInfo, SendingAgain, TransferId, Via,
+    AccountId, Client, Error, GatePass, NodeId, RangeId, RangeInfo, SendingAgain, TransferId, Via,
 };
 use tally_ledger::keys;
 use tally_server::{
@@ -90,6 +90,8 @@ enum RangeCommand {
 }
 
 impl Verb for Ranges {
+    const PASS: GatePass = GatePass::Read;
+
     fn is_diagnostic(&self) -> bool {
         matches!(self.command, None | Some(RangeCommand::List { .. }))
     }
@@ -416,7 +418,12 @@ impl Verb for Status {
             }
         }
         let Summary { well, mut text, mut json } = summarise(&nodes, &ranges);
-        let migration = migration::unfinished(client).await;
+        let (migration, import) =
+            tokio::join!(migration::unfinished(client), assessment::unfinished_import(client));
+        if let Some(sentence) = import {
+            text += &format!("\n{sentence}");
+            (json["import_unfinished"], json["well"]) = (true.into(), false.into());
+        }
         if let Some((sentence, figures)) = migration.as_ref().map(migration::describe) {
             text += &format!("\n{sentence}");
             (json["migration"], json["well"]) = (figures, false.into());
@@ -437,6 +444,7 @@ impl Verb for Status {
         }
         output.print(text, json)?;
         ensure!(well, No("the cluster is not at full strength".into()));
+        ensure!(import.is_none(), No("an import is unfinished".into()));
         ensure!(migration.is_none(), No("the books are being migrated".into()));
         Ok(())
     }

@@ -8,7 +8,7 @@ use std::{
 
 use serde_json::json;
 use tally_backup::{BucketError, Error, Progress, Repository, Summary};
-use tally_client::{Client, Invalid};
+use tally_client::{Client, GatePass, Invalid};
 use tally_server::{ClusterDescription, place};
 use tokio::{
     signal::unix::{SignalKind, signal},
@@ -80,6 +80,8 @@ pub fn open(url: &str, archive: Option<String>) -> anyhow::Result<Repository> {
 }
 
 impl Verb for Backup {
+    const PASS: GatePass = GatePass::Read;
+
     fn take_defaults(&mut self, lab: ClusterDescription) {
         self.archive = self.archive.take().or(lab.archive);
     }
@@ -96,7 +98,9 @@ impl Verb for Backup {
         } else {
             lines.during(tally_backup::backup(client, &repository, self.incremental, &lines)).await
         };
-        report("Saved", done.map_err(classify)?, output)
+        report("Saved", done.map_err(classify)?, output)?;
+        crate::import::warn_if_partial(client).await;
+        Ok(())
     }
 }
 

@@ -11,7 +11,7 @@ pub mod seal;
 use std::time::Duration;
 
 use tally_client::{
-    Client, Cluster, Denial, Expected, Invalid, When,
+    Client, Cluster, Denial, Expected, GatePass, Invalid, When,
     feed::{ALL_ACCOUNTS, MAX_CHANGES},
     until_answered,
 };
@@ -25,6 +25,8 @@ const REFUSAL: &str = "the books cannot be exported";
 pub struct Export {}
 
 impl Verb for Export {
+    const PASS: GatePass = GatePass::Read;
+
     async fn run(self, client: &Client, _: Output) -> anyhow::Result<()> {
         if client.cluster().tenant().is_some() {
             let refusal = anyhow::Error::from(tally_client::Error::from(Denial::Forbidden));

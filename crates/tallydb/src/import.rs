@@ -4,6 +4,7 @@
 //! books must be empty or have that very export, and the nodes shut all other clients out until it is in. Then the file is sent, a window at a time, in the [`rounds`] that
 //! its accounts allow. Every line is an idempotent write, so after an interruption the command is run again.
 
+mod contention;
 mod expiry;
 mod file;
 mod holds;
@@ -23,7 +24,7 @@ use anyhow::{Context, ensure};
 use futures::{StreamExt, future::join, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
-use tally_client::{Client, Error, with_retries};
+use tally_client::{Client, Error, Expected, PartialImport, with_retries};
 
 use self::{
     expiry::Clock,
@@ -67,12 +68,15 @@ impl Verb for Import {
         let mut file = ChangeFile::new(open_input(path)?).with_context(cannot_read)?;
         let export = sealed::verify(&mut file)?;
         file.rewind()?;
-        let client = &if export.is_some() {
+        let client = if export.is_some() {
             client.connect_to_import(self.addresses).await?
         } else {
             sealed::refuse_while_unfinished(client).await?;
             client.clone()
         };
+        // Every moment that it reads comes from these very books, so it may lie in a gap of theirs.
+        let history = with_retries(|| client.history()).await?.id();
+        let client = &client.expecting(Some(Expected::Named(history.into())));
         file.calendar = match &export {
             Some((_, calendar)) => calendar.clone().into(),
             None => with_retries(|| client.calendar()).await?,
@@ -84,12 +88,12 @@ impl Verb for Import {
             sealed::adopt(client, &calendar).await?;
             if let Some(row) = sealed::begin(client, &export).await? {
                 clock.pass(survey.not_before).await;
-                replay(client, &mut file, &survey).await?;
+                replay(client, &mut file, &survey, true).await?;
                 sealed::finish(client, &row).await.map_err(unfinished)?;
             }
         } else {
             clock.pass(survey.not_before).await;
-            replay(client, &mut file, &survey).await?;
+            replay(client, &mut file, &survey, false).await?;
         }
         let changes = survey.changes;
         output
@@ -97,7 +101,25 @@ impl Verb for Import {
     }
 }
 
-async fn replay(client: &Client, file: &mut ChangeFile, survey: &Survey) -> anyhow::Result<()> {
+/// For a command that has done its work on books that may have only a part of an export. Returns whether they have.
+pub async fn warn_if_partial(client: &Client) -> bool {
+    let found = with_retries(|| PartialImport::of(client)).await;
+    match &found {
+        Ok(None) => {}
+        Ok(Some(partial)) => eprintln!("tallydb: {partial}"),
+        Err(error) => {
+            eprintln!("tallydb: cannot tell whether clients are let into the books: {error}")
+        }
+    }
+    matches!(found, Ok(Some(_)))
+}
+
+async fn replay(
+    client: &Client,
+    file: &mut ChangeFile,
+    survey: &Survey,
+    is_export: bool,
+) -> anyhow::Result<()> {
     let Survey { writes, last, ref expiries, .. } = *survey;
     let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len}, {eta} left")?;
     let (bar, mut reported) = (ProgressBar::new(writes).with_style(style), Duration::ZERO);
@@ -122,7 +144,7 @@ async fn replay(client: &Client, file: &mut ChangeFile, survey: &Survey) -> anyh
             }
             ensure!(!file.has_changed()?, FILE_CHANGED);
             for round in rounds.take() {
-                send(client, clock, round, &bar).await?;
+                send(client, clock, round, is_export, &bar).await?;
                 if bar.is_hidden() && bar.elapsed() >= reported + REPORT_INTERVAL {
                     reported = bar.elapsed();
                     eprintln!("tallydb: {} of {writes} changes", bar.position());
@@ -138,15 +160,29 @@ async fn send(
     client: &Client,
     clock: Clock,
     round: Round,
+    is_export: bool,
     bar: &ProgressBar,
 ) -> anyhow::Result<()> {
+    let turns = match is_export {
+        true => vec![Vec::from_iter(&round.others)],
+        false => contention::in_turns(client, &round.others).await.map_err(unfinished)?,
+    };
     let in_order = commit_in_order(client, &round.transfers, |count| bar.inc(count as u64));
-    let others = stream::iter(&round.others).map(async |line| {
-        let result = with_retries(|| send::send(client, clock, line)).await;
-        bar.inc(1);
-        result.map_err(|error| (line.number, error))
-    });
-    let others = others.buffer_unordered(PARALLEL_WRITES).collect::<Vec<_>>();
+    let others = async {
+        let mut results = Vec::new();
+        for lines in turns {
+            let sent = stream::iter(lines).map(async |line| {
+                let result = with_retries(|| send::send(client, clock, line)).await;
+                bar.inc(1);
+                result.map_err(|error| (line.number, error))
+            });
+            results = sent.buffer_unordered(PARALLEL_WRITES).collect().await;
+            if results.iter().any(Result::is_err) {
+                break;
+            }
+        }
+        results
+    };
     let (in_order, others) = join(in_order, others).await;
     report(others.into_iter().chain([in_order]))
 }

@@ -194,9 +194,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Command::Resume(Which { node }) => lab.resume(NodeId(node)),
         Command::Add { zone } => lab.add(zone).map(|id| println!("Started node {id}.")),
         Command::Recover { lost, add } => {
-            let (plan, verification) = lab.recover(&lost.map_or(Vec::new(), |it| it.0), add)?;
+            let (plan, verification, import) =
+                lab.recover(&lost.map_or(Vec::new(), |it| it.0), add)?;
             println!("{}", crate::recover::losses(&plan));
-            crate::recover::report(verification, plan.adoption.fence, Output::default())
+            crate::recover::report(verification, plan.adoption.fence, import, Output::default())
         }
         Command::Partition { sides, one_way } => {
             lab.partition(Partition { sides: sides.into_iter().map(|it| it.0).collect(), one_way })

@@ -10,7 +10,8 @@ use std::{
 use anyhow::{Context, ensure};
 use serde_json::json;
 use tally_client::{
-    Client, Error, Invalid, Salvage, SendingAgain, Verification, fence, with_retries,
+    Client, Error, GatePass, Invalid, PartialImport, Salvage, SendingAgain, Verification, fence,
+    with_retries,
 };
 use tally_recovery::{Orders, Plan};
 use tally_server::{
@@ -205,6 +206,8 @@ fn describe(plan: &Plan, inspected: &[recover::Inspected]) -> String {
 pub struct Verify {}
 
 impl Verb for Verify {
+    const PASS: GatePass = GatePass::Read;
+
     fn is_diagnostic(&self) -> bool {
         true
     }
@@ -218,13 +221,15 @@ impl Verb for Verify {
             refuse_damage(&nodes)?;
         }
         let verification = verification.map_err(explain)?;
-        let fence = match verification {
-            Verification::Open(..) => {
-                with_retries(|| fence::present(client)).await.map_err(explain)?
-            }
-            Verification::NotRecovered | Verification::Shut(..) => None,
+        let (fence, import) = match verification {
+            Verification::Open(..) => tokio::try_join!(
+                with_retries(|| fence::present(client)),
+                with_retries(|| PartialImport::of(client)),
+            )
+            .map_err(explain)?,
+            Verification::NotRecovered | Verification::Shut(..) => (None, None),
         };
-        report(verification, fence, output)
+        report(verification, fence, import, output)
     }
 }
 
@@ -277,6 +282,7 @@ fn explain(error: Error) -> anyhow::Error {
 pub fn report(
     verification: Verification,
     fence: Option<Fence>,
+    import: Option<PartialImport>,
     output: Output,
 ) -> anyhow::Result<()> {
     match verification {
@@ -287,15 +293,16 @@ pub fn report(
         .into()),
         Verification::Open(gap, findings) => {
             let report = findings.as_ref().map(torn::report);
+            let state = import.map_or("is open".into(), |it| format!("is verified, but {it}"));
             let text = format!(
                 "{}{} {}",
                 report.as_ref().map_or(String::new(), |it| format!("{}\n", it.text)),
-                send_again::behind(fence).unwrap_or("The cluster is open."),
+                send_again::behind(fence).unwrap_or(&format!("The cluster {state}.")),
                 send_again::rule(gap.intact_through),
             );
             let json = json!({
                 "open": true, "intact_through": gap.intact_through.to_string(),
-                "fenced": fence.and_then(Fence::refusal).is_some(),
+                "fenced": fence.and_then(Fence::refusal).is_some(), "import_unfinished": import.is_some(),
                 "resumed": gap.resumed.to_string(), "transactions": report.map(|it| it.json),
             });
             output.print(text, json)

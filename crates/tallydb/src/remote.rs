@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tally_client::{
-    Client, Denial, Difference, Error, Invalid, Timestamp,
+    Client, Denial, Difference, Error, GatePass, Invalid, Timestamp,
     grpc::{self, Channel},
     parse_moment,
 };
@@ -34,6 +34,9 @@ pub trait Verb: clap::Args {
     fn waits_for_cluster(&self) -> bool {
         false
     }
+
+    /// How far it gets into books whose import is unfinished.
+    const PASS: GatePass = GatePass::None;
 
     /// Takes defaults for its flags from the description of a lab.
     fn take_defaults(&mut self, _: ClusterDescription) {}
@@ -71,7 +74,7 @@ impl<V: Verb> Remote<V> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(async {
             let mut client = loop {
-                match self.cluster.connect().await {
+                match self.cluster.connect_with(V::PASS).await {
                     Err(error) if self.verb.waits_for_cluster() && exit::is_transient(&error) => {
                         eprintln!("tallydb: {error:#}; trying again");
                     }

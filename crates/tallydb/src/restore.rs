@@ -2,11 +2,12 @@
 
 use serde_json::json;
 use tally_backup::{Followed, Promoted, Promotion, Target, Tokens};
-use tally_client::{Client, Timestamp};
+use tally_client::{Client, GatePass, Timestamp};
 use tally_server::place;
 
 use crate::{
     backup::{Lines, classify, open, report, until_stopped},
+    import::warn_if_partial,
     output::{self, Output},
     remote::{Verb, parse_time},
     send_again,
@@ -54,6 +55,8 @@ pub struct Restore {
 }
 
 impl Verb for Restore {
+    const PASS: GatePass = GatePass::Read;
+
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         let target = Target { at: self.at, allow_no_keys: self.allow_no_keys };
         let lines = Lines::new(self.follow);
@@ -64,7 +67,8 @@ impl Verb for Restore {
             let promotion =
                 Promotion { place: self.from, archive: self.old_archive, target, takes_tokens };
             let done = lines.during(tally_backup::promote(client, &promotion, &lines)).await;
-            return report_promotion(done.map_err(classify)?, output);
+            let promoted = done.map_err(classify)?;
+            return report_promotion(promoted, warn_if_partial(client).await, output);
         }
         let repository = open(&self.from.expect("clap asks for it"), self.old_archive)?;
         if self.follow {
@@ -78,7 +82,9 @@ impl Verb for Restore {
             .await;
         }
         let done = lines.during(tally_backup::restore(client, &repository, target, &lines)).await;
-        report("Restored", done.map_err(classify)?, output)
+        report("Restored", done.map_err(classify)?, output)?;
+        warn_if_partial(client).await;
+        Ok(())
     }
 }
 
@@ -97,13 +103,14 @@ fn report_layer(followed: Followed, output: Output) -> anyhow::Result<()> {
     output.print(text, json)
 }
 
-fn report_promotion(promoted: Promoted, output: Output) -> anyhow::Result<()> {
+fn report_promotion(promoted: Promoted, is_partial: bool, output: Output) -> anyhow::Result<()> {
     let Promoted { timestamp, backup, is_final, lacks_after, has_keys, tokens } = promoted;
     let tokens_as_of = tokens.as_ref().map(|it| it.as_of);
     let tokens = tokens.map_or(Vec::new(), |Tokens { listed, .. }| listed);
     let time = output::time(timestamp);
+    let state = if is_partial { "promoted, but shut by an import" } else { "open" };
     let mut lines =
-        vec![format!("The standby is open, with the books as of {timestamp} ({time}).")];
+        vec![format!("The standby is {state}, with the books as of {timestamp} ({time}).")];
     lines.push(match (is_final, lacks_after) {
         (None, _) => {
             "Its backup is gone, so only the first promotion could tell whether that was final."
@@ -139,7 +146,7 @@ fn report_promotion(promoted: Promoted, output: Output) -> anyhow::Result<()> {
     });
     let json = json!({
         "timestamp": timestamp.to_string(), "backup": backup.to_string(), "final": is_final,
-        "send_again_after": lacks_after.map(|it| it.to_string()),
+        "send_again_after": lacks_after.map(|it| it.to_string()), "import_unfinished": is_partial,
         "has_keys": has_keys, "tokens": listed, "tokens_as_of": tokens_as_of.map(|it| it.to_string()),
     });
     output.print(lines.join("\n"), json)

@@ -10,6 +10,7 @@ import subprocess
 import time
 from pathlib import Path
 
+from halfway import import_a_little
 from lab import BINARY, Lab, broken, holds, transfer, undecided, until
 from steps import CONTROL
 
@@ -43,20 +44,13 @@ def part_accounts_from_row(lab: Lab) -> tuple[int, int]:
     return twin_with(lab, 100), twin_with(lab, LAST)
 
 
-def import_a_little(lab: Lab, importer: subprocess.Popen[bytes]) -> bool:
-    """Returns whether the payee has arrived. The importer is paused meanwhile, so that it cannot finish unseen."""
-    importer.send_signal(signal.SIGCONT)
-    time.sleep(0.03)
-    importer.send_signal(signal.SIGSTOP)
-    return any(change["account"] == "102" for change in lab.ok("/v1/changes?limit=10000")["changes"])
-
-
 def stage(new: Lab, export: str) -> bool:
     """Returns whether the two nodes died when they should."""
     if CONTROL:
         time.sleep(3)
     new.signal(signal.SIGKILL, *BEHIND)
     part_accounts_from_row(new)
+    began = new.cli("status").stdout.rpartition("@")[2].strip()
     with subprocess.Popen([BINARY, "import", "--dir", new.dir, export], stderr=subprocess.DEVNULL) as importer:
         try:
             if not until(lambda: import_a_little(new, importer), 120) or importer.poll() is not None:
@@ -68,7 +62,8 @@ def stage(new: Lab, export: str) -> bool:
     done = new.cli("lab recover", "--lost", f"2,3,{lost}")
     if done.returncode:
         undecided(f"the recovery failed: {done.stderr[-300:]}")
-    return CONTROL or "estimate" in done.stdout
+    # If no survivor has a closed timestamp, the cut is the beginning, or in earlier releases an estimate.
+    return CONTROL or "estimate" in done.stdout or f"after {began}" in done.stdout
 
 
 def judge(new: Lab) -> None:

@@ -10,16 +10,11 @@ import time
 from pathlib import Path
 
 from cells import Cells
+from halfway import import_a_little
 from lab import BINARY, Lab, broken, holds, transfer, undecided, until
 from steps import CONTROL, must
 
 DECLINED = "/v1/transfers", transfer("declined", 101, 102, 50)
-
-
-def has_payee(lab: Cells) -> bool:
-    page = lab.ok("/v1/changes?limit=10000", node=min(lab.there))
-    return any(change["account"] == "102" for change in page["changes"])
-
 
 with Lab("--nodes", 1, "--zones", 1, "--memory-mib", 512) as old, Cells(256) as new:
     old.open([101], allow_negative=True)
@@ -37,17 +32,21 @@ with Lab("--nodes", 1, "--zones", 1, "--memory-mib", 512) as old, Cells(256) as 
         new.signal(signal.SIGKILL, *behind)
     with subprocess.Popen([BINARY, "import", "--dir", new.dir, export], stderr=subprocess.DEVNULL) as importer:
         try:
-            if not until(lambda: has_payee(new), 120) or importer.poll() is not None:
+            if not until(lambda: import_a_little(new, importer), 120) or importer.poll() is not None:
                 undecided("the import was not caught under way")
         finally:
             importer.kill()
     if not CONTROL:
         time.sleep(3)
         must(new, "lab recover", "--lost", ",".join(map(str, lost)))
+        if "has lost the first write" not in (verified := new.cli("recover verify")).stdout:
+            broken(f"`recover verify` says: {verified.stdout}{verified.stderr}")
     for _ in range(5):
         status, reply = new.call(*DECLINED, node=min(new.there))
         if status == 200:
             broken("a transfer that the old cluster had declined was paid")
     if "import" not in reply.get("detail", ""):
         undecided(f"the retry was answered with {status}: {reply}")
+    if not CONTROL and '"kind":"end"' not in new.cli("export").stdout[-200:].replace(" ", ""):
+        broken("the books give no export, which is the only way to move them")
     holds("clients are still shut out")

@@ -8,16 +8,12 @@ import signal
 import subprocess
 from pathlib import Path
 
+from halfway import has_frozen_twice
 from lab import BINARY, Lab, broken, holds, transfer, undecided, until
 from steps import CONTROL
 
 ONE_NODE = "--nodes", 1, "--zones", 1, "--memory-mib", 512
 DECLINED = "/v1/transfers", transfer("declined", 2, 3, 50)
-
-
-def is_funded(lab: Lab) -> bool:
-    return any(change.get("id") == "fund" for change in lab.ok("/v1/changes?limit=10")["changes"])
-
 
 with Lab(*ONE_NODE) as old, Lab(*ONE_NODE) as new:
     old.open([1], allow_negative=True)
@@ -36,8 +32,7 @@ with Lab(*ONE_NODE) as old, Lab(*ONE_NODE) as new:
         try:
             if CONTROL:
                 importer.wait()
-            # Look-ups are refused meanwhile, but the feed shows how far the import has got.
-            if not until(lambda: is_funded(new), 120):
+            if not until(lambda: has_frozen_twice(new), 120):
                 undecided("the import did not begin")
             importer.send_signal(signal.SIGSTOP)
             status, _ = new.call(*DECLINED)

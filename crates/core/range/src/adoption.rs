@@ -122,6 +122,9 @@ impl RangeState {
         // No lease of the old cluster binds the new one.
         (self.opened, self.promised) = (None, Timestamp::ZERO);
         (self.high, self.ceiling) = (adoption.high, Timestamp::ZERO);
+        // If a data range has missed its first tenure, the plan's cut is the beginning that the others know.
+        let cut = Some(adoption.intact_through()).filter(|cut| *cut > Timestamp::ZERO);
+        self.founded = self.founded.or(cut.filter(|_| id != RangeId::DIRECTORY));
         if let Some(fence) = adoption.fence.filter(|_| id != RangeId::DIRECTORY) {
             self.contents = self.contents.behind(fence);
         }

@@ -11,11 +11,12 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use tally_node::ClusterId;
 use tally_range::{Adoption, CommitRule, RangeState, Replayed, StoreId};
 use tally_storage::Inheritance;
 use tally_types::{
-    AdoptionStage, Descriptor, LogPoint, MAX_STAMPED_WAIT, MIN_VOTERS, NodeId, RangeId, Span,
-    Timestamp,
+    AdoptionStage, Contents, Descriptor, LogPoint, MAX_STAMPED_WAIT, MIN_VOTERS, NodeId, RangeId,
+    Span, Timestamp,
 };
 
 use self::cover::{Flaw, Piece, cover, in_raft_order, is_same};
@@ -122,7 +123,9 @@ impl Plan {
         let pieces = pieces.map_err(|flaw| survivors.refusal_for(flaw))?;
         let is_from_stop = orphans.is_empty() && pieces.iter().all(|it| survivors.was_stopped(it));
         let stop = one_stop::end_of_one_stop(inspections).filter(|_| is_from_stop);
-        let ranges = pieces.iter().map(|piece| survivors.plan_range(piece, stop, &mut unused_ids));
+        let began = beginning(inspections, &replicas);
+        let ranges =
+            pieces.iter().map(|it| survivors.plan_range(it, (began, stop), &mut unused_ids));
         let mut ranges = ranges.collect::<Result<Vec<_>, _>>()?;
         restores::check(&pieces, &ranges, &replicas)?;
 
@@ -186,6 +189,19 @@ impl Plan {
         let voters = self.ranges.iter().flat_map(|range| &range.voters).copied();
         voters.filter(|node| !self.stores.contains_key(node)).collect()
     }
+}
+
+/// When the books began, by these `replicas` of data ranges. No cut may lie before that, or nodes would take the books for
+/// ones of format 9, which have no row that says whether they are an import's. `None` if they may be such, or were restored.
+fn beginning(stores: &[Inspection], replicas: &[&Replayed]) -> Option<Timestamp> {
+    let began = replicas.iter().find_map(|it| it.state.founded)?;
+    let is_own = |Replayed { state, .. }: &&Replayed| {
+        matches!(state.contents.unfenced(), Contents::Blank | Contents::Written)
+            && state.descriptor.gaps.iter().all(|gap| gap.intact_through >= began)
+    };
+    // Format 9 did not take a cluster's id from its name.
+    let is_later = stores.iter().any(|it| it.founded == Some(ClusterId::of(&it.cluster)));
+    (is_later && replicas.iter().all(is_own)).then_some(began)
 }
 
 fn inheritance(parent: &str, pieces: &[Piece]) -> Inheritance {
@@ -292,11 +308,11 @@ impl<'a> Survivors<'a> {
         replicas.any(|(store, it)| store.stop_note.is_some() && is_same(it, source))
     }
 
-    /// `stop` is the end of the one stop that all pieces are from, if they are.
+    /// Nothing is stamped before `began`. `stop` is the end of the one stop that all pieces are from, if they are.
     fn plan_range(
         &self,
         Piece { span, source }: &Piece,
-        stop: Option<Timestamp>,
+        (began, stop): (Option<Timestamp>, Option<Timestamp>),
         unused_ids: &mut impl Iterator<Item = RangeId>,
     ) -> Result<PlannedRange, Refusal> {
         let RangeState { descriptor, applied, .. } = &source.state;
@@ -327,12 +343,16 @@ impl<'a> Survivors<'a> {
         {
             complete_through = complete_through.max(stop);
         }
-        let lost_after = is_exposed.then_some(complete_through.max(intact_through));
+        let mut lost_after = is_exposed.then_some(complete_through.max(intact_through));
         let is_known =
             source.state.has_closed_timestamp() || intact_through > source.state.intact_through();
-        let is_estimated = is_exposed && !is_known;
+        let mut is_estimated = is_exposed && !is_known;
         if is_estimated {
             intact_through = intact_through - MAX_STAMPED_WAIT;
+        }
+        if let Some(began) = began.filter(|began| intact_through < *began) {
+            (intact_through, is_estimated) = (began, false);
+            lost_after = is_exposed.then_some(complete_through.max(began));
         }
         let (span, source) = (span.clone(), (descriptor.id, *applied));
         Ok(PlannedRange {

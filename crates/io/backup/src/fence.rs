@@ -9,7 +9,7 @@
 //! The command keeps nothing. The first range's fence says where to go on.
 
 use tally_client::{
-    Client, Error as ClusterError, Via,
+    Client, Error as ClusterError, PartialImport, Via,
     fence::{self, FenceStep},
     with_retries,
 };
@@ -44,6 +44,8 @@ pub async fn final_backup(
             progress.note("raising the fence: the cluster now takes no writes");
             match with_retries(|| fence::advance(client, fence)).await? {
                 FenceStep::Everywhere(high) => {
+                    // One may have begun since the first look.
+                    refuse_partial_import(client).await?;
                     let begun = if let Some(it) = series.take() { it } else { begin().await? };
                     let series = series.insert(begun);
                     let at = series.take_above(high).await?.backup;
@@ -99,9 +101,15 @@ async fn refuse_unready_books(client: &Client) -> Result<()> {
     } else if with_retries(|| client.migration(Via::Route)).await?.is_some() {
         "the migration of the books is unfinished; wait until `tallydb status` no longer shows it"
     } else {
-        return Ok(());
+        return refuse_partial_import(client).await;
     };
     Err(Error::Refused(why.into()))
+}
+
+/// No import could be finished behind the fence.
+async fn refuse_partial_import(client: &Client) -> Result<()> {
+    let partial = with_retries(|| PartialImport::of(client)).await?;
+    partial.map_or(Ok(()), |partial| Err(Error::Refused(partial.to_string())))
 }
 
 /// Returns the moment that the fence is sealed at, and the highest timestamp that any range has served.

@@ -66,7 +66,7 @@ impl<C: Cluster> Client<C> {
         &self,
         age: Duration,
     ) -> Result<Option<LoggedAction>, Error> {
-        let (span, now) = (actions::cluster_span(), self.clock().await?.latest);
+        let (span, now) = (actions::cluster_span(), self.clock_for_notes().await?.latest);
         let (mut scan, mut recent) = (Scan::new(span), Vec::new());
         let kind = ScanKind::Versions(now - age);
         while let Some(page) = self.next_page(&mut scan, now, kind, Via::Route).await? {
@@ -86,7 +86,7 @@ async fn actions_after<C: Cluster>(
     limit: u32,
 ) -> Result<ActionPage, Error> {
     // Only a scan at `through` keeps later actions above it, so even a page that must be empty makes one.
-    let now = client.any_clock().await?.latest.max(after);
+    let now = client.clock_for_notes().await?.latest.max(after);
     let cursor = Cursor::new(Listing::Actions, history, now);
     let mut page = ActionPage { actions: Vec::new(), through: now, cursor, has_more: false };
     // Rows come in order of key. Once the page is full, scans ask only for what would displace
@@ -128,7 +128,7 @@ async fn actions_after<C: Cluster>(
 
 /// Every action about the cluster or its tokens, in no order.
 async fn cluster_actions<C: Cluster>(client: &Client<C>) -> Result<Vec<LoggedAction>, Error> {
-    let (now, kind) = (client.any_clock().await?.latest, ScanKind::Rows(MAX_ENTRIES));
+    let (now, kind) = (client.clock_for_notes().await?.latest, ScanKind::Rows(MAX_ENTRIES));
     let (mut scan, mut logged) = (Scan::new(actions::cluster_span()), Vec::new());
     while let Some(page) = client
         .next_page(&mut scan, now, kind, Via::Route)

@@ -20,7 +20,9 @@ use tokio::{
 };
 
 pub use self::progress::Migration;
-use crate::{Client, Via, confinement::census, notes::has_record, restore::peek_contents};
+use crate::{
+    Client, GatePass, Via, confinement::census, notes::has_record, restore::peek_contents,
+};
 
 /// How often a node reads the progress, while that is not done.
 const POLL: Duration = Duration::from_millis(100);
@@ -63,7 +65,7 @@ impl Backfill {
     pub fn new(client: Client, has_minted_name: impl Fn() -> bool + Send + Sync + 'static) -> Self {
         let has_minted_name = HasMintedName(Box::new(has_minted_name));
         let (done, has_begun, through, blank_at, has_old_captures) = Default::default();
-        let client = client.ahead_of_gates();
+        let client = client.with_pass(GatePass::Node);
         Self(Arc::new(State {
             client,
             has_minted_name,
@@ -76,7 +78,7 @@ impl Backfill {
         }))
     }
 
-    /// Opens the gate, on the word of an earlier process that saw the migration done in this cluster.
+    /// Opens the gate, on the word of another process that saw the migration done in this cluster.
     pub fn note_done_earlier(&self) {
         _ = self.0.done_earlier.set(());
     }

@@ -20,6 +20,8 @@ use tonic::{
 
 use crate::{Credentials, grpc::WINDOW_BYTES};
 
+use crate::GatePass;
+
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) type Trouble = Box<dyn std::error::Error + Send + Sync>;
@@ -60,16 +62,20 @@ pub(crate) fn check_format(headers: &MetadataMap) -> Result<(), Status> {
     checked.map_err(|error| Status::failed_precondition(format!("the cluster's {error}")))
 }
 
-/// Marks a routing session as that of an import.
-const IMPORT_HEADER: &str = "tallydb-import";
+/// The headers with which a routing session states its pass.
+const PASS_HEADERS: [(GatePass, &str); 2] =
+    [(GatePass::Import, "tallydb-import"), (GatePass::Read, "tallydb-partial")];
 
-pub(crate) fn state_import(headers: &mut MetadataMap) {
-    headers.insert(IMPORT_HEADER, 1.into());
+pub(crate) fn state_pass(headers: &mut MetadataMap, pass: GatePass) {
+    if let Some((_, name)) = PASS_HEADERS.into_iter().find(|(it, _)| *it == pass) {
+        headers.insert(name, 1.into());
+    }
 }
 
-/// Whether a routing session says that it [imports an export](crate::Client::connect_to_import).
-pub fn states_import(headers: &MetadataMap) -> bool {
-    headers.contains_key(IMPORT_HEADER)
+/// The pass that a routing session asks for.
+pub fn stated_pass(headers: &MetadataMap) -> GatePass {
+    let stated = PASS_HEADERS.into_iter().find(|(_, name)| headers.contains_key(*name));
+    stated.map_or(GatePass::None, |(pass, _)| pass)
 }
 
 /// Names the node that answers a routing session.

@@ -30,12 +30,12 @@ use tonic::{Code, Request, Status, Streaming, metadata::MetadataMap};
 use self::proto::{Batch, MembersRequest, routing_client::RoutingClient};
 pub use crate::channel::{
     Bearer, Channel, QUICK_RESEND, channel, check_address, state_format, state_node, stated_format,
-    states_import, tune_for_latency,
+    stated_pass, tune_for_latency,
 };
 use crate::{
-    Client, Credentials, Inbox, Settings, Tenant, Transport,
+    Client, Credentials, GatePass, Inbox, Settings, Tenant, Transport,
     channel::{
-        CONNECT_TIMEOUT, Trouble, check_format, look_up, speaks_tls, state_import, stated_cluster,
+        CONNECT_TIMEOUT, Trouble, check_format, look_up, speaks_tls, state_pass, stated_cluster,
         stated_node,
     },
 };
@@ -142,32 +142,25 @@ impl Client {
         Self::connect_with(addresses.into_iter().map(Into::into).collect(), settings).await
     }
 
-    /// The same, with other settings. The seeds are found out, and need not be given.
+    /// A client like this one, on connections of its own, with which `tallydb import` sends an export. The nodes let
+    /// it into books whose import is unfinished, if its token is an admin's.
+    pub async fn connect_to_import(&self, addresses: Vec<String>) -> Result<Self, ConnectError> {
+        let (credentials, pass) = (self.credentials().cloned(), GatePass::Import);
+        let settings = Settings { credentials, pass, ..Settings::default() };
+        Ok(self.in_pool_of(Self::connect_with(addresses, settings).await?))
+    }
+
+    /// As [`Self::connect_as`], with other settings. The seeds are found out, and need not be given.
     pub async fn connect_with(
         addresses: Vec<String>,
         settings: Settings,
     ) -> Result<Self, ConnectError> {
-        Self::connect_for(addresses, settings, false).await
-    }
-
-    /// A client like this one, on connections of its own, with which `tallydb import` sends an export. The nodes let
-    /// it into books whose import is unfinished, if its token is an admin's.
-    pub async fn connect_to_import(&self, addresses: Vec<String>) -> Result<Self, ConnectError> {
-        let settings = Settings { credentials: self.credentials().cloned(), ..Settings::default() };
-        Ok(self.in_pool_of(Self::connect_for(addresses, settings, true).await?))
-    }
-
-    async fn connect_for(
-        addresses: Vec<String>,
-        settings: Settings,
-        is_import: bool,
-    ) -> Result<Self, ConnectError> {
-        let credentials = settings.credentials.clone();
+        let (credentials, pass) = (settings.credentials.clone(), settings.pass);
         let addresses: Vec<_> = addresses.iter().map(|it| it.trim().to_owned()).collect();
         if let Err(error) = addresses.iter().try_for_each(|it| check_address(it)) {
             return Err(ConnectError { addresses, source: BadAddress(error).into() });
         }
-        let book = Arc::new(Book { given: addresses, credentials, is_import, ..Book::default() });
+        let book = Arc::new(Book { given: addresses, credentials, pass, ..Book::default() });
         let seeds = match book.refresh().await {
             Ok(seeds) => seeds,
             Err(trouble) => return Err(book.explain(trouble).await),
@@ -188,7 +181,7 @@ impl Client {
 struct Book {
     given: Vec<String>,
     credentials: Option<Credentials>,
-    is_import: bool,
+    pass: GatePass,
     addresses: Mutex<BTreeMap<NodeId, String>>,
     zones: Mutex<BTreeMap<NodeId, u16>>,
     /// Addresses that have led to more than one node, as a load balancer's does.
@@ -399,9 +392,7 @@ impl Link {
         let (sender, mut batches) = mpsc::channel(1);
         // Nothing is sent until the node has taken the token, so a refusal leaves no call in doubt.
         let mut request = Request::new(stream::poll_fn(move |context| batches.poll_recv(context)));
-        if self.book.is_import {
-            state_import(request.metadata_mut());
-        }
+        state_pass(request.metadata_mut(), self.book.pass);
         let replies = match client.session(request).await {
             Ok(replies) => replies,
             Err(status) => return Ok(Some(Err(status))),

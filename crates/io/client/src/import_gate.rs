@@ -1,47 +1,91 @@
 //! The gate that shuts clients out of books that have only a part of an export.
 //!
-//! One row gives the books [either to an export or to clients](Source), and whoever writes it first has them. A node
-//! lets no client's write through until it has read that they are the clients', or that the import is finished. Neither
-//! is ever undone, so no write can be on its way when an import begins, and a node need never ask again.
+//! One row gives the books [either to an export or to clients](Source), and whoever writes it first has them. The gate
+//! opens once the node has read that they are the clients', or that the import is finished. Neither is ever undone, so
+//! a node need never ask again. Until then:
 //!
-//! A recovery can lose the row, and keep accounts that came after it. Those may be a part of an export, so the gate stays shut.
+//! - **A write** first gives the books to clients. So none can be on its way when an import begins.
+//! - **A read** must leave empty books fit for an import. So it is answered only if there is still no row *after* it has
+//!   been served, whatever moment it was of, and however long its node stood still.
+//! - **The books' clock** is not told during an import, since a reader would keep that moment, and use it once the gate is open.
+//!
+//! After an import, a stale read is of no earlier moment than its end.
 
 use std::{
+    pin::pin,
     sync::{
-        Arc,
-        atomic::{AtomicU8, Ordering::Relaxed},
+        Arc, OnceLock,
+        atomic::{AtomicU8, Ordering::SeqCst},
     },
     time::Duration,
 };
 
-use tally_ledger::{
-    Error,
-    imported::{Origin, Source},
-    keys,
-};
-use tally_types::{
-    DataRequest, Failure, Position, Request, Response, Scan, ScanKind, Scanned, Timestamp, When,
-};
+use futures::future::{Either, select};
+use tally_ledger::{Error, imported::Source, keys};
+use tally_types::{DataRequest, Failure, RangeRequest, Request, Response, Span, Timestamp, When};
 use tokio::{
-    sync::{Mutex, OnceCell},
-    time::{Instant, sleep, timeout, timeout_at},
+    sync::Mutex,
+    time::{Instant, sleep, timeout_at},
 };
 
-use crate::{Client, Cluster, Via};
+use crate::{
+    Client, Cluster, GatePass, PartialImport, Via,
+    import_state::{ImportState, RowReader},
+    notes,
+};
 
 /// How often a node reads the row, until its gate is open.
 const POLL: Duration = Duration::from_millis(250);
-/// A read waits this long at most for the row, and then goes by what the node last knew.
-const READ_TIMEOUT: Duration = Duration::from_secs(1);
-const PAGE_ROWS: u32 = 1000;
 
-/// What a node has learned from the row. It only ever moves down this list.
-#[derive(Clone, Copy)]
+/// What a node has learned from the row. It only moves down this list, unless it forgets that there was none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Known {
     Nothing,
-    Unclaimed,
+    NoRow,
+    /// The books have accounts and no row, so no import can begin.
+    OfEarlierRelease,
     Importing,
     Open,
+}
+
+/// How the gate treats a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Use {
+    Write,
+    Read,
+    Clock,
+}
+
+impl Use {
+    /// `None` for a request that neither changes nor shows what clients keep in the books.
+    fn of(request: &Request) -> Option<Self> {
+        let data = match request {
+            Request::Data(data) => data,
+            Request::Salvage(data) => data,
+            Request::Follow(_) => return Some(Self::Read),
+            Request::Range(RangeRequest::Clock(position)) => {
+                return keys::is_of_clients(&position.key).then_some(Self::Clock);
+            }
+            Request::Range(_)
+            | Request::Directory(_)
+            | Request::Ping
+            | Request::Name
+            | Request::Protocol(_)
+            | Request::Reshape { .. }
+            | Request::Report(_)
+            | Request::VerifyFile(_) => return None,
+        };
+        let is_of_clients = match data {
+            DataRequest::Scan { span, kind, .. } => !kind.is_checksum() && reaches_clients(span),
+            _ => keys::is_of_clients(request.target().0),
+        };
+        is_of_clients.then_some(if data.is_write() { Self::Write } else { Self::Read })
+    }
+}
+
+fn reaches_clients(span: &Span) -> bool {
+    let prefix = span.start.key.first().copied().unwrap_or_default();
+    keys::is_of_clients(&[prefix, 0]) || span.end > Span::of_prefix(prefix).end
 }
 
 /// One node's gate. Clones share their state.
@@ -51,154 +95,239 @@ pub struct ImportGate(Arc<State>);
 #[derive(Debug)]
 struct State {
     client: Client,
+    row: RowReader,
     known: AtomicU8,
     /// When the last look at the row began. Held while looking, so that one request does so for all.
     looked_at: Mutex<Option<Instant>>,
-    /// Whether books that have no row once had one.
-    has_lost_row: OnceCell<bool>,
+    /// If this process has seen that an import filled the books. It is set before the gate opens.
+    import_end: OnceLock<ImportEnd>,
+}
+
+#[derive(Debug)]
+struct ImportEnd {
+    at: Timestamp,
+    /// When the node learned of it, and how long ago it was then, at least.
+    seen: (Instant, Duration),
 }
 
 impl ImportGate {
     /// `client` must be a node's own, since no other may give the books to clients.
     pub fn new(client: Client) -> Self {
-        let (client, known) = (client.ahead_of_gates(), AtomicU8::new(Known::Nothing as u8));
-        let (looked_at, has_lost_row) = Default::default();
-        Self(Arc::new(State { client, known, looked_at, has_lost_row }))
+        let client = client.with_pass(GatePass::Node);
+        let (row, known) = (RowReader::new(&client), AtomicU8::new(Known::Nothing as u8));
+        let (looked_at, import_end) = Default::default();
+        Self(Arc::new(State { client, row, known, looked_at, import_end }))
     }
 
-    /// Opens the gate, on the word of an earlier process that saw it open in this cluster.
-    pub fn note_open_earlier(&self) {
-        self.learn(Known::Open);
+    /// Takes the word of another process that saw the gate open in this cluster, unless this one can read the row itself.
+    /// Returns whether the gate is open.
+    pub fn take_word_that_it_is_open(&self) -> bool {
+        self.replace(Known::Nothing, Known::Open);
+        self.known() == Known::Open
     }
 
     /// Follows the row, and returns once the gate is open.
     pub async fn run(self) {
-        while !self.knows(Known::Open) {
-            _ = self.look().await;
+        let mut may_have_accounts = true;
+        while self.known() != Known::Open {
+            match self.look().await {
+                // This only spares reads their looks, so no request waits for it.
+                Ok(at) if may_have_accounts && self.known() == Known::NoRow => {
+                    match self.0.row.is_of_earlier_release(at).await {
+                        Ok(Some(true)) => self.learn(Known::OfEarlierRelease),
+                        Ok(Some(false)) => may_have_accounts = false,
+                        Ok(None) | Err(_) => {}
+                    }
+                }
+                Ok(_) => {}
+                Err(_) => self.replace(Known::NoRow, Known::Nothing),
+            }
             sleep(POLL).await;
         }
     }
 
-    /// Whether `request` must [wait](Self::wait). Scans never do, so a part of an export can be audited and backed up.
+    /// What `request` must wait for, if anything.
     #[inline]
-    pub(crate) fn holds_back(&self, request: &Request) -> bool {
-        if self.knows(Known::Open) {
-            return false;
+    pub(crate) fn holds_back(&self, request: &Request) -> Option<Use> {
+        let known = self.known();
+        if known == Known::Open {
+            return None;
         }
-        match request {
-            Request::Data(DataRequest::Scan { .. }) => false,
-            Request::Data(data) if keys::is_of_clients(request.target().0) => {
-                data.is_write() || !self.knows(Known::Unclaimed)
-            }
-            _ => false,
+        Use::of(request).filter(|used| match used {
+            Use::Write => true,
+            Use::Read => known != Known::OfEarlierRelease,
+            // A restore needs the clock while it keeps the row's range shut.
+            Use::Clock => matches!(known, Known::NoRow | Known::Importing),
+        })
+    }
+
+    /// Keeps a stale read from a moment at which the import was unfinished.
+    #[inline]
+    pub(crate) fn limit_staleness(&self, request: &mut Request) {
+        if let Some(ImportEnd { seen: (then, age), .. }) = self.0.import_end.get()
+            && let Request::Data(DataRequest::Read { when, .. } | DataRequest::History { when, .. }) =
+                request
+            && let When::Within(bound) = when
+        {
+            *bound = (*bound).min(*age + then.elapsed());
         }
     }
 
-    /// Returns once `request` may be sent, or else refuses it.
-    pub(crate) async fn wait(&self, request: &Request, deadline: Instant) -> Result<(), Failure> {
-        let failure = if request.may_write() {
-            match timeout_at(deadline, self.catch_up(true)).await {
-                _ if self.knows(Known::Open) => return Ok(()),
-                Ok(Err(error)) => Some(error.of_earlier_step()),
-                Ok(Ok(())) | Err(_) => Some(Failure::Unavailable),
+    /// Returns once a write may be sent, or else refuses it.
+    pub(crate) async fn admit_write(
+        &self,
+        request: &Request,
+        deadline: Instant,
+    ) -> Result<(), Failure> {
+        let Err(failure) = self.by(deadline, self.catch_up(true)).await else { return Ok(()) };
+        let client = self.0.client.with_deadline(deadline);
+        notes::excuse_retry(failure, request, (&client.cluster, Via::Route)).await
+    }
+
+    /// Refuses to tell the time during an import. If the row is out of reach, the reads at that moment are refused.
+    pub(crate) async fn admit_clock(&self, deadline: Instant) -> Result<(), Failure> {
+        let now = Instant::now();
+        let patience = deadline.saturating_duration_since(now).min(Via::RouteBriefly.timeout()) / 2;
+        match self.by(now + patience, self.catch_up(false)).await {
+            Err(Failure::Importing) => return Err(Failure::Importing),
+            Err(_) => self.replace(Known::NoRow, Known::Nothing),
+            Ok(()) => {}
+        }
+        Ok(())
+    }
+
+    /// Makes a read by way of a `cluster` that has no gate, or else refuses it.
+    pub(crate) async fn read(
+        &self,
+        request: Request,
+        (cluster, via): (&impl Cluster, Via),
+        deadline: Instant,
+    ) -> Result<Response, Failure> {
+        // Otherwise the read goes first, so that it waits where the gateway's limits count it.
+        if self.known() == Known::Importing {
+            self.by(deadline, self.catch_up(false)).await?;
+        }
+        if !matches!(self.known(), Known::OfEarlierRelease | Known::Open) {
+            let answer = cluster.call(request.clone(), via).await?;
+            self.by(deadline, self.catch_up(false)).await?;
+            if self.known() < Known::Importing {
+                return Ok(answer);
             }
-        } else {
-            let left = deadline.saturating_duration_since(Instant::now());
-            _ = timeout(READ_TIMEOUT.min(left / 2), self.catch_up(false)).await;
-            None
-        };
-        if self.knows(Known::Importing) {
+        }
+        // The gate has opened under this read, whose moment may have been picked during an import.
+        if let (Some(end), Request::Data(data)) = (self.0.import_end.get(), &request)
+            && matches!(data.when(), When::At(at) if at < end.at)
+        {
             return Err(Failure::Importing);
         }
-        failure.map_or(Ok(()), Err)
+        cluster.call(request, via).await
+    }
+
+    /// Gives a `look` until the `deadline`, and fails unless it shows that there is no part of an export.
+    async fn by(
+        &self,
+        deadline: Instant,
+        look: impl Future<Output = Result<(), Error>>,
+    ) -> Result<(), Failure> {
+        let looked = timeout_at(deadline, look).await.unwrap_or(Err(Error::Unavailable));
+        match self.known() {
+            Known::Open => Ok(()),
+            Known::Importing => Err(Failure::Importing),
+            Known::Nothing | Known::NoRow | Known::OfEarlierRelease => {
+                looked.map_err(Error::of_earlier_step)
+            }
+        }
     }
 
     /// Learns what the row has said since this was called. If it `claims` them, books that have no row go to clients.
     async fn catch_up(&self, claims: bool) -> Result<(), Error> {
         let asked = Instant::now();
         let mut looked_at = self.0.looked_at.lock().await;
-        if !self.knows(Known::Open) && looked_at.is_none_or(|at| at < asked) {
+        if self.known() != Known::Open && looked_at.is_none_or(|at| at < asked) {
             let now = Instant::now();
             self.look().await?;
             *looked_at = Some(now);
         }
-        if claims && self.knows(Known::Unclaimed) {
+        if claims && self.known() < Known::Importing {
             match self.0.client.call(Source::give_to_clients()).await? {
                 Response::Written { refusal: None, .. } => self.learn(Known::Open),
-                _ => self.look().await?,
+                _ => _ = self.look().await?,
+            }
+            if self.known() < Known::Importing {
+                return Err(Error::Unavailable);
             }
         }
         Ok(())
     }
 
-    async fn look(&self) -> Result<(), Error> {
+    /// Returns the moment that it has read.
+    async fn look(&self) -> Result<Timestamp, Error> {
         // What is open stays so, and a stale read needs no majority of the row's range.
-        _ = self.read(When::Within(Duration::MAX), Via::RouteBriefly).await;
-        if self.knows(Known::Open) { Ok(()) } else { self.read(When::Now, Via::Route).await }
-    }
-
-    async fn read(&self, when: When, via: Via) -> Result<(), Error> {
-        let client = &self.0.client;
-        let response = client.cluster.call(Source::request(when), via).await?;
-        self.learn(match Source::from_response(response)? {
-            None if when == When::Now && self.has_lost_row().await? => Known::Importing,
-            None => Known::Unclaimed,
-            Some(Source::Clients) => Known::Open,
-            Some(Source::Export(stored)) => {
-                let history = client.history_from(Position::of(keys::origin()), via).await?;
-                if Origin::is_whole(&stored, &history) { Known::Open } else { Known::Importing }
+        let stale = async {
+            let read = self.0.row.read(When::Within(Duration::MAX), Via::RouteBriefly).await;
+            read.ok().filter(|(_, it)| matches!(it, ImportState::OfClients | ImportState::Whole(_)))
+        };
+        let present = self.0.row.read(When::Now, Via::Route);
+        let (at, state) = match select(pin!(stale), pin!(present)).await {
+            Either::Left((Some(read), _)) | Either::Right((Ok(read), _)) => read,
+            Either::Left((None, present)) => present.await?,
+            Either::Right((Err(error), stale)) => stale.await.ok_or(error)?,
+        };
+        self.learn(match state {
+            ImportState::NoRow => Known::NoRow,
+            ImportState::OfClients => Known::Open,
+            ImportState::Partial(partial) => {
+                if partial == PartialImport::RowLost && self.known() < Known::Importing {
+                    tracing::error!("{partial}");
+                }
+                Known::Importing
+            }
+            ImportState::Whole(end) => {
+                self.0
+                    .import_end
+                    .get_or_init(|| ImportEnd { at: end, seen: (Instant::now(), at - end) });
+                Known::Open
             }
         });
-        Ok(())
-    }
-
-    /// Books of earlier releases have no row either. So it counts as lost only if the books had no account when a gap began,
-    /// and have some that were all last written in it.
-    async fn has_lost_row(&self) -> Result<bool, Error> {
-        let client = &self.0.client;
-        let history = client.history_from(Position::of(keys::origin()), Via::Route).await?;
-        let cuts = history.gaps.iter().map(|gap| gap.intact_through);
-        // An estimate of format 9 can lie before the beginning.
-        let Some(cut) = cuts.filter(|cut| *cut >= history.began).min() else { return Ok(false) };
-        let look = async || {
-            let (now, is_in_gap) =
-                (client.clock().await?.latest, |at| history.gap_at(at).is_some());
-            let is_lost = !has_account(client, now, |written| !is_in_gap(written)).await?
-                && has_account(client, now, |_| true).await?
-                && !has_account(client, cut, |_| true).await?;
-            if is_lost {
-                tracing::error!(
-                    "a recovery has lost the first write to these books, so they may be a part of an import, and \
-                     clients are shut out. Begin again with an empty cluster, or move them there with `tallydb export`"
-                );
-            }
-            Ok(is_lost)
-        };
-        self.0.has_lost_row.get_or_try_init(look).await.copied()
+        Ok(at)
     }
 
     #[inline]
-    fn knows(&self, what: Known) -> bool {
-        self.0.known.load(Relaxed) == what as u8
+    fn known(&self) -> Known {
+        use Known::*;
+        [Nothing, NoRow, OfEarlierRelease, Importing, Open][usize::from(self.0.known.load(SeqCst))]
     }
 
     fn learn(&self, what: Known) {
-        self.0.known.fetch_max(what as u8, Relaxed);
+        self.0.known.fetch_max(what as u8, SeqCst);
+    }
+
+    fn replace(&self, old: Known, new: Known) {
+        _ = self.0.known.compare_exchange(old as u8, new as u8, SeqCst, SeqCst);
     }
 }
 
-/// Whether the books had an account at `at` whose last write passes `test`.
-async fn has_account(
-    client: &Client,
-    at: Timestamp,
-    test: impl Fn(Timestamp) -> bool,
-) -> Result<bool, Error> {
-    let (mut scan, kind) = (Scan::new(keys::span()), ScanKind::Rows(PAGE_ROWS));
-    while let Some(page) = client.next_page(&mut scan, at, kind, Via::RouteWithRetries).await? {
-        let Scanned::Rows(rows) = page else { return Err(Error::Unintelligible) };
-        if rows.iter().any(|(_, head)| test(head.written)) {
-            return Ok(true);
-        }
+#[test]
+fn only_what_shows_nothing_of_clients_passes_unseen() {
+    use tally_types::{Follow, Position, ScanKind};
+
+    let scan = |span: Span, kind| DataRequest::Scan { span: span.into(), at: Timestamp(1), kind };
+    let rows = |span| scan(span, ScanKind::Rows(1));
+    let (actions, after) = (Span::of_prefix(5), Timestamp::ZERO);
+    let (position, span) = (keys::span().start, keys::span());
+    let follow = Follow { position, span, after, until: after, max_bytes: 1, is_salvage: true };
+    for (request, used) in [
+        (rows(keys::span()).into(), Some(Use::Read)),
+        (rows(Span::of_prefix(keys::REFERENCE_PREFIX)).into(), Some(Use::Read)),
+        (rows(Span { end: Position::last(), ..actions.clone() }).into(), Some(Use::Read)),
+        (Request::Salvage(rows(keys::span()).into()), Some(Use::Read)),
+        (Request::Follow(follow.into()), Some(Use::Read)),
+        (RangeRequest::Clock(keys::span().start).into(), Some(Use::Clock)),
+        (RangeRequest::Clock(Position::first()).into(), None),
+        (rows(actions).into(), None),
+        (scan(keys::span(), ScanKind::Checksum).into(), None),
+        (Source::request(When::Now), None),
+    ] {
+        assert_eq!(Use::of(&request), used, "{request:?}");
     }
-    Ok(false)
 }

@@ -44,7 +44,7 @@ impl<C: Cluster> Client<C> {
 
     /// All names, in order, with those of tenants last. A tenant gets its own.
     pub async fn named_cursors(&self) -> Result<Vec<NamedCursor>, Error> {
-        let (now, mut all) = (self.any_clock().await?.latest, Vec::new());
+        let (now, mut all) = (self.clock_for_notes().await?.latest, Vec::new());
         for mut scan in named_cursor::spans().map(Scan::new) {
             let (kind, via) = (ScanKind::Rows(MAX_PAGE), Via::Route);
             while let Some(page) = self

@@ -26,10 +26,18 @@ impl<C: Cluster> Client<C> {
     /// directory is asked too (a hedged request), for as long as a scan would wait.
     pub async fn any_clock(&self) -> Result<Interval, Error> {
         match clock_by(self, keys::span().start, Via::RouteBriefly).await {
-            Err(error) if error.is_passing() => {
+            Err(error) if error.is_passing() && error != Error::Importing => {
                 let ask = |position| Box::pin(clock_by(self, position, Via::RouteWithRetries));
                 Ok(select_ok([keys::span().start, Position::first()].map(ask)).await?.0)
             }
+            read => read,
+        }
+    }
+
+    /// The same, for a read of what the nodes note about the books, which an import does not shut.
+    pub(crate) async fn clock_for_notes(&self) -> Result<Interval, Error> {
+        match self.any_clock().await {
+            Err(Error::Importing) => self.clock_at(Position::first()).await,
             read => read,
         }
     }

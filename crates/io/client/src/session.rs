@@ -20,7 +20,8 @@ use tally_routing::Counters;
 use tally_types::{Failure, History, NodeId, Request, Response, Timestamp, When};
 use tokio::{sync::Semaphore, time::Instant};
 
-use self::{expectation::Expectation, gates::Pass};
+use self::expectation::Expectation;
+pub use self::gates::GatePass;
 use crate::{
     Client, Cluster, Credentials, Expected, Inbox, Mediator, NameCache, SharedIndexes, Transport,
     Via,
@@ -59,6 +60,8 @@ pub struct Settings {
     // is given certificates; turn it on for every cluster that has them. Neither its gain nor its
     // cost to a client was measured. See journal/security.md.
     pub credentials: Option<Credentials>,
+    /// For an operator's tool that must work while an import is unfinished.
+    pub pass: GatePass,
 }
 
 impl Default for Settings {
@@ -72,6 +75,7 @@ impl Default for Settings {
             on_overload: || {},
             max_name_bytes: 64 << 20,
             credentials: None,
+            pass: GatePass::None,
         }
     }
 }
@@ -90,7 +94,7 @@ struct Terms {
     tenant: Option<Tenant>,
     /// Whether it keeps tenants and their names apart itself, as a gateway must. Otherwise the nodes do.
     is_enforcing: bool,
-    pass: Pass,
+    pass: GatePass,
 }
 
 impl Session {
@@ -102,7 +106,7 @@ impl Session {
             expected: None,
             tenant: None,
             is_enforcing: false,
-            pass: Pass::None,
+            pass: GatePass::None,
         }))
     }
 
@@ -162,20 +166,9 @@ impl Session {
         self.0.deadline.map_or(limit, |deadline| deadline.min(limit))
     }
 
-    #[cold]
-    fn submit_after_gates(&self, request: Request, via: Via, completion: Completion) {
-        let deadline = self.deadline_by(via);
-        let session = self.until(deadline);
-        self.0.lane.runtime().spawn(async move {
-            match session.pass_gates(&request, deadline).await {
-                Ok(()) => session.submit_at_once(request, via, completion),
-                Err(failure) => completion.complete(Err(failure), None),
-            }
-        });
-    }
-
     #[inline(always)]
-    fn submit_at_once(&self, request: Request, via: Via, completion: Completion) {
+    fn submit_at_once(&self, mut request: Request, via: Via, completion: Completion) {
+        self.limit_staleness(&mut request);
         let timeout = match (self.0.timeout, via) {
             (None, _) => via.timeout(),
             (Some(timeout), Via::RouteBriefly) => via.timeout().min(timeout / 2),

@@ -26,7 +26,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tally_client::{Client, Error, Mediator};
+use tally_client::{Client, Error, GatePass, Mediator};
 use tally_types::Overload;
 use tokio_util::sync::CancellationToken;
 
@@ -94,7 +94,7 @@ impl Api {
         tokio::spawn(async move { peers.late_entries.write(&for_log).await });
         let tokens = authorizer.clone();
         gateway.mediate_by(Mediator::new(move || tokens.tenants()));
-        tokio::spawn(take_census(gateway.clone()));
+        tokio::spawn(take_census(gateway.clone().with_pass(GatePass::Read)));
         if authorizer.is_secure() {
             tokio::spawn(record_tenants(gateway.clone()));
         } else {

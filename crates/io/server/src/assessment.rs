@@ -7,13 +7,14 @@ mod setups;
 
 use std::{collections::BTreeSet, time::Duration};
 
-use tally_client::RangeInfo;
+use tally_client::{Client, Error, RangeInfo};
 use tally_types::{Fence, NodeId, NodeStatus, RangeId, Timestamp};
 
 use crate::advice;
 
 /// How many of the ranges that have no leaseholder are named.
 const MAX_NAMED: usize = 20;
+const CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// All that is wrong with a cluster.
 #[derive(Debug)]
@@ -124,6 +125,16 @@ impl Assessment {
         troubles.extend(self.hazards.iter().chain(&self.advice).cloned());
         troubles
     }
+}
+
+/// Says so if an import keeps clients out. The nodes then refuse to tell the books' clock.
+/// Whatever else keeps that from being read, an [`Assessment`] shows.
+pub async fn unfinished_import(client: &Client) -> Option<&'static str> {
+    let clock = client.with_timeout(CLOCK_TIMEOUT).clock().await;
+    (clock == Err(Error::Importing)).then_some(
+        "An import is unfinished, so clients are shut out. If it is no longer running, run `tallydb import` again, \
+         with the same export. If that is refused after a recovery, `tallydb recover verify` says what to do.",
+    )
 }
 
 /// The moment that all ranges are sealed at, or else what to do about a fence that is unfinished.

@@ -13,7 +13,8 @@ use std::{
 use anyhow::{Context, ensure};
 use serde::Deserialize;
 use tally_client::{
-    Client, Credentials, Denial, Error, Expected, Invalid, Token, grpc::check_address,
+    Client, Credentials, Denial, Error, Expected, GatePass, Invalid, Settings, Token,
+    grpc::check_address,
 };
 use tally_security::Role;
 
@@ -102,7 +103,13 @@ impl ClusterArgs {
 
     /// A client of the cluster.
     pub async fn connect(&self) -> anyhow::Result<Client> {
-        let client = Client::connect_as(self.addresses()?, self.credentials()?).await?;
+        self.connect_with(GatePass::None).await
+    }
+
+    /// The same, for a command that has this `pass`.
+    pub async fn connect_with(&self, pass: GatePass) -> anyhow::Result<Client> {
+        let settings = Settings { credentials: self.credentials()?, pass, ..Settings::default() };
+        let client = Client::connect_with(self.addresses()?, settings).await?;
         let client = client.expecting(self.history.as_deref().map(|id| Expected::Named(id.into())));
         if self.history.is_some() {
             client.history().await?;

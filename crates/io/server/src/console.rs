@@ -195,12 +195,18 @@ impl Console {
     /// The API confines the survey to the caller's tenant, as it does a list of ranges.
     async fn survey(&self, audience: Audience) -> Result<Bytes, Problem> {
         let (at, nodes, ranges) = self.api.survey().await?;
+        // If a range is down, there is worse to tell, and the clock might not answer.
+        let import = match ranges.iter().all(|range| range.fresh) {
+            true => self.api.unfinished_import().await,
+            false => None,
+        };
         let (cluster, node, lab) = (self.cluster.clone(), self.node, self.acts.is_some());
         // Thousands of ranges take milliseconds, which calls on this thread should not wait for.
         let encode = move || {
             let reads_all = audience == Audience::Readers;
             let mut overview =
                 Overview { cluster, node, lab, reads_all, ..Overview::of(at, &nodes, &ranges) };
+            overview.advice = overview.advice.or(import.map(String::from));
             if audience == Audience::Monitors {
                 overview.hide_keys(&ranges);
             }

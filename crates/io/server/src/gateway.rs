@@ -7,7 +7,7 @@
 use std::{io, sync::Arc};
 
 use futures::{Stream, StreamExt};
-use tally_client::{Client, Settings, Transport};
+use tally_client::{Client, GatePass, Settings, Transport};
 use tally_types::{
     Map, NodeId, Overload, PackedCalls, ReplyBatch,
     limits::{MAX_HEADER_BYTES, MAX_MESSAGE_BYTES},
@@ -43,6 +43,7 @@ pub fn start(
         max_untaken_bytes,
         max_name_bytes: config.name_bytes(),
         credentials: None,
+        pass: GatePass::None,
         on_overload: || overloads::count(Overload::GatewayRequests),
     };
     Client::start(settings, links(me, peers, sessions))

@@ -22,6 +22,7 @@ mod connection;
 mod handshake;
 mod idle;
 mod link;
+mod open_books;
 mod presume_lost;
 mod queue;
 mod solitude;
@@ -32,7 +33,7 @@ use std::{
     collections::BTreeMap,
     io, mem,
     pin::pin,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::AtomicBool},
     thread,
     time::{Duration, Instant},
 };
@@ -98,6 +99,7 @@ pub struct Peers {
     faults: Arc<RwLock<NetworkFaults>>,
     book: RwLock<AddressBook>,
     carriers: Mutex<Map<NodeId, Carrier>>,
+    are_books_open: AtomicBool,
     /// The orders to presume nodes lost that the action log may lack.
     pub late_entries: LateEntries,
 }
@@ -139,6 +141,7 @@ impl Peers {
             faults: Arc::new(RwLock::new(config.faults.network.clone())),
             book: RwLock::new(AddressBook::new(&config.seeds)),
             carriers: Mutex::default(),
+            are_books_open: false.into(),
             late_entries: LateEntries::new(),
         })
     }

@@ -110,6 +110,19 @@ pub fn accounts(line: &Line) -> impl Iterator<Item = AccountId> {
     uses(line, Timestamp::ZERO).into_iter().map(|(account, _)| account)
 }
 
+/// The accounts that a line may share with others of its round, and how much it sets aside of each.
+pub fn demands(line: &Line) -> Map<AccountId, i128> {
+    let shared = uses(line, Timestamp::ZERO).into_iter();
+    let shared = shared.filter(|(_, used)| matches!(used, Use::Reserves | Use::Receives));
+    let mut demands = Map::from_iter(shared.map(|(account, _)| (account, 0)));
+    if let Write::Hold(hold, _) = &line.write {
+        for leg in hold.legs().iter().filter(|leg| leg.amount < 0) {
+            demands.entry(leg.account).and_modify(|it| *it -= i128::from(leg.amount));
+        }
+    }
+    demands
+}
+
 fn uses(line: &Line, now: Timestamp) -> Vec<(AccountId, Use)> {
     let all = |legs: &[Leg], used| Vec::from_iter(legs.iter().map(|leg| (leg.account, used)));
     let mut uses = match &line.write {

@@ -1,13 +1,18 @@
 //! Reaching a lab as its client.
 
-use tally_client::Client;
+use tally_client::{Client, GatePass, Settings};
 
 use crate::Manifest;
 
 impl Manifest {
     /// A client of the lab, with the admin's token if it needs one.
     pub async fn connect(&self) -> anyhow::Result<Client> {
-        Ok(Client::connect_as(self.addresses(), self.credentials()?).await?)
+        self.connect_with(GatePass::None).await
+    }
+
+    pub(crate) async fn connect_with(&self, pass: GatePass) -> anyhow::Result<Client> {
+        let settings = Settings { credentials: self.credentials()?, pass, ..Settings::default() };
+        Ok(Client::connect_with(self.addresses(), settings).await?)
     }
 
     fn addresses(&self) -> Vec<String> {

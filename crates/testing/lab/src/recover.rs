@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fs};
 
 use anyhow::{Context, ensure};
-use tally_client::{Verification, with_retries};
+use tally_client::{GatePass, PartialImport, Verification, with_retries};
 use tally_recovery::{Orders, Plan};
 use tally_server::recover;
 use tally_types::NodeId;
@@ -17,7 +17,11 @@ impl Lab {
     /// `added` new nodes, if this is a cluster of one. Every fault ends, and a secure lab gets new tokens.
     ///
     /// Returns once the cluster serves, or has been found torn. If this is cut short, call it again.
-    pub fn recover(&self, lost: &[NodeId], added: u16) -> anyhow::Result<(Plan, Verification)> {
+    pub fn recover(
+        &self,
+        lost: &[NodeId],
+        added: u16,
+    ) -> anyhow::Result<(Plan, Verification, Option<PartialImport>)> {
         let (_lock, before) = self.lock()?;
         lost.iter().try_for_each(|id| before.node(*id).map(drop))?;
         let nodes = (before.nodes.len() as u16).saturating_add(added);
@@ -43,15 +47,16 @@ impl Lab {
         manifest.make_tokens()?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let verification = runtime.block_on(async {
-            let client = manifest.connect().await?;
-            anyhow::Ok(with_retries(|| client.verify_recovery(CROSS_CHECK_BYTES)).await?)
+            let client = manifest.connect_with(GatePass::Read).await?;
+            let verification = with_retries(|| client.verify_recovery(CROSS_CHECK_BYTES)).await?;
+            anyhow::Ok((verification, with_retries(|| PartialImport::of(&client)).await?))
         });
         let logs = || format!("cannot verify the new cluster; see {}/logs", self.dir.display());
-        let verification = verification.with_context(logs)?;
+        let (verification, import) = verification.with_context(logs)?;
         if let Verification::Open(..) = verification {
             manifest.await_serving()?;
         }
-        Ok((plan, verification))
+        Ok((plan, verification, import))
     }
 }
 

@@ -83,6 +83,11 @@ impl Api {
         }
     }
 
+    /// See [`crate::assessment::unfinished_import`].
+    pub async fn unfinished_import(&self) -> Option<&'static str> {
+        crate::assessment::unfinished_import(&self.gateway).await
+    }
+
     pub async fn split(&self, caller: &Caller, request: SplitRequest) -> Result<Done> {
         let order = Order::Split(keys::start_of(AccountId(request.account)));
         let result = self.reshape(caller, order, &request.id).await;
@@ -157,6 +162,7 @@ impl Api {
     pub async fn compare_replicas(&self, _: CompareReplicasRequest) -> Result<Comparison> {
         // A dead voter holds each of its ranges up for one timeout, so that is the usual one.
         let client = self.client_until(Instant::now() + 2 * LONG_TIMEOUT_FACTOR * self.timeout);
+        let client = client.with_pass(tally_client::GatePass::Read);
         let ranges = client.compare_replicas().await?.into_iter().map(|range| RangeChecksums {
             range: range.range.0,
             agree: range.agree(),

@@ -7,7 +7,10 @@ use futures::{StreamExt, stream, stream::BoxStream};
 use tally_client::grpc::proto::{
     Batch, MemberAddress, MembersRequest, MembersResponse, routing_server,
 };
-use tally_client::grpc::{state_format, state_node, states_import};
+use tally_client::{
+    GatePass,
+    grpc::{state_format, state_node, stated_pass},
+};
 use tally_ledger::{Access, named_cursor};
 use tally_security::Permission;
 use tally_types::{
@@ -67,13 +70,11 @@ impl routing_server::Routing for Routing {
         let (calls, replies) = self.sessions.open_for(Some((owner, &connection)));
         // Calls are received on a task of their own, so that a client that stops reading cannot
         // stall the receiver at the inbox.
-        let (stop, mut validator) = (self.stop.clone(), self.validator.clone());
+        let stop = self.stop.clone();
         let (headers, mut extensions, _) = request.into_parts();
         let batches = SessionBody::of(&extensions);
         let caller = Caller::of(&extensions);
-        if states_import(&headers) && caller.role.may(Permission::Administer) {
-            validator = validator.for_import();
-        }
+        let validator = self.validator.clone().with_pass(granted(stated_pass(&headers), &caller));
         let (grant, from) =
             (extensions.remove::<Grant>(), extensions.remove::<ConnectInfo<SocketAddr>>());
         let span =
@@ -129,6 +130,16 @@ impl routing_server::Routing for Routing {
         state_node(response.metadata_mut(), self.me, &self.cluster);
         Ok(response)
     }
+}
+
+/// The pass that a `caller` gets, who has asked for this one.
+fn granted(asked: GatePass, caller: &Caller) -> GatePass {
+    let is_allowed = match asked {
+        GatePass::Read => caller.role.may(Permission::Audit) && caller.tenant.is_none(),
+        GatePass::Import => caller.role.may(Permission::Administer),
+        GatePass::None | GatePass::Node => false,
+    };
+    if is_allowed { asked } else { GatePass::None }
 }
 
 /// Checks each call of one session.

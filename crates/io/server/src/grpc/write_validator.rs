@@ -3,12 +3,12 @@
 //! A routing client builds its own transactions, and some of them quote a stored hold, account or
 //! transfer. The client is not trusted, so the server looks up what was quoted (the write's [`Premise`])
 //! and compares. Calls that go into the action log, or that are [held back](tally_client::Session::is_held_back), take the same detour.
-//! So do those that the gateway must [make itself](tally_client::Mediator), on account of tenants.
+//! So do those that the gateway must [make itself](tally_client::Mediator), on account of tenants or of an import.
 
 use std::{sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
-use tally_client::{Client, Cluster, Error, Via};
+use tally_client::{Client, Cluster, Error, GatePass, Via};
 use tally_ledger::{Access, Premise, actions::Operation};
 use tally_types::{
     Call, Contents, DataRequest, MAX_BACKUP_LEAD, Overload, RangeRequest, Rejection, Reply,
@@ -41,21 +41,23 @@ impl WriteValidator {
         Self { gateway, room: Arc::new(Semaphore::new(MAX_LOOKUPS)), were_all_shut: Arc::default() }
     }
 
-    /// The same, for the session of an import.
-    pub fn for_import(self) -> Self {
-        Self { gateway: self.gateway.for_import(), ..self }
+    /// The same, for a session that has this `pass`.
+    pub fn with_pass(self, pass: GatePass) -> Self {
+        Self { gateway: self.gateway.with_pass(pass), ..self }
     }
 
     /// Takes the calls that have a [`Premise`], must be logged or are held back out of `admitted`. Each goes on to
     /// the node by itself once that is seen to, so that no other call waits for it. It never waits
     /// for its client, so its permits soon come back.
     pub fn divert(&self, admitted: &mut Vec<Call>, caller: &Caller, calls: &Calls) {
-        admitted.retain(|call| {
+        admitted.retain_mut(|call| {
             let mut premises = Premise::of(&call.request);
             premises.retain(|it| {
                 !self.gateway.known_calendar().is_some_and(|known| it.follows_from(known))
             });
-            let is_ready = !self.gateway.cluster().is_held_back(&call.request);
+            let gates = self.gateway.cluster();
+            let is_ready = !gates.is_held_back(&call.request);
+            gates.limit_staleness(&mut call.request);
             let is_mediated = self.gateway.cluster().may_concern_tenants(&call.request)
                 && caller.access(&call.request) != Access::Direct;
             if is_ready
@@ -65,10 +67,11 @@ impl WriteValidator {
             {
                 return true;
             }
+            let is_gateways = is_mediated || gates.must_make_itself(&call.request);
             let (validator, mut call) = (self.clone(), call.clone());
             let (caller, calls) = (caller.clone(), calls.clone());
             tokio::spawn(async move {
-                let is_large = is_mediated
+                let is_large = is_gateways
                     && matches!(
                         call.request,
                         Request::Data(DataRequest::Scan { .. } | DataRequest::History { .. })
@@ -79,7 +82,7 @@ impl WriteValidator {
                     Err(_) => Err(Rejection::Overloaded(Overload::PremiseChecks)),
                 };
                 match checked {
-                    Ok(_room) if is_mediated => {
+                    Ok(_room) if is_gateways => {
                         let gateway = validator.gateway.clone().confined_to(caller.tenant);
                         let result = gateway.cluster().call(call.request, Via::Route).await;
                         calls.refuse(vec![Reply {
@@ -104,6 +107,7 @@ impl WriteValidator {
         let deadline = Instant::now() + GATE_TIMEOUT;
         self.gateway.cluster().pass_gates(&call.request, deadline).await.map_err(rejection)?;
         self.confirm(premises).await?;
+        self.gateway.cluster().limit_staleness(&mut call.request);
         let is_repeat = call.id.is_repeat();
         caller.account_for(&mut call.request, is_repeat, &self.gateway).await.map_err(rejection)?;
         if let Request::Range(RangeRequest::Restore(step)) = &call.request {

@@ -62,6 +62,8 @@ pub enum Purpose {
     PresumeLost,
     /// The same from an operator, who has the certificate of the node that it dials. It gets no hello.
     Operator,
+    /// Whether the other side knows that clients are let into the books, once. It is of format 14.
+    OpenBooks,
 }
 
 impl Hello {

@@ -219,6 +219,10 @@ impl Peers {
                 let replicas = self.inbox.status().await.unwrap_or_default().known_replicas;
                 path.attach(socket)?.1.send_all(stream::iter([Sent::now(replicas)])).await
             }
+            Purpose::OpenBooks => {
+                let are_open = self.are_books_open.load(std::sync::atomic::Ordering::Relaxed);
+                path.attach(socket)?.1.send_all(stream::iter([Sent::now(are_open)])).await
+            }
             Purpose::PresumeLost => self.answer_order(path.attach(socket)?).await,
             Purpose::Operator => unreachable!("it has been answered"),
             Purpose::Calls => {

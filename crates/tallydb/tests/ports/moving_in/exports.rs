@@ -2,7 +2,8 @@
 
 use sha2::{Digest, Sha256};
 use tally_client::{
-    AccountId, Client, Leg, NewAccount, TransactionBuilder, Transfer, TransferId, with_retries,
+    AccountId, Client, GatePass, Leg, NewAccount, Settings, TransactionBuilder, Transfer,
+    TransferId, with_retries,
 };
 
 use super::{lines::DAY_MS, *};
@@ -10,13 +11,24 @@ use super::{lines::DAY_MS, *};
 const ADVICE: &str = "one whole export into an empty cluster";
 
 impl Cluster {
+    /// The digest of all that the books have, also if that is a part of an export.
+    pub(super) fn contents(&self) -> String {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let settings = Settings { pass: GatePass::Read, ..Settings::default() };
+            let client = Client::connect_with(vec![self.node(1).grpc.to_string()], settings);
+            let client = client.await.unwrap();
+            let digest = || async { client.digest(client.clock().await?.latest).await };
+            with_retries(digest).await.unwrap().to_string()
+        })
+    }
+
     /// Checks that a file is refused for this `cause`, and changes nothing.
     #[track_caller]
     fn refuses_text(&self, file: &str, cause: &str) {
-        let before = self.printed(&["feed", "--once"]);
+        let before = self.contents();
         let (code, printed) = self.run_on(&["import"], file.as_bytes());
         assert!(code == 2 && printed.contains(cause), "{cause}, but {printed}\n{file}");
-        assert_eq!(self.printed(&["feed", "--once"]), before);
+        assert_eq!(self.contents(), before);
     }
 
     #[track_caller]

@@ -341,3 +341,31 @@ fn a_line_whose_hold_has_run_out_since_an_earlier_import_refuses_the_file() {
         cluster.refuses_file(&[&earlier[..], &[late]].concat(), "hold_expired");
     }
 }
+
+#[test]
+fn of_two_lines_that_do_not_both_fit_the_later_is_declined() {
+    let cluster = Cluster::start(1);
+    let holding = |id: &str, from: u64, to: u64, amount| {
+        let terms = json!({"kind": "hold", "payer": from, "expires_at": cluster.in_days(7)});
+        with(&transfer(id, from, to, amount), terms)
+    };
+    let stops_at_the_last = |lines: &[Value], cause| {
+        let (code, printed) = cluster.import(lines);
+        let blame = format!("stopped at line {}", lines.len());
+        assert!(code == 2 && printed.contains(&blame) && printed.contains(cause), "{printed}");
+    };
+    // Account 2 has 1,000. A reference makes the first hold the slower one.
+    let first = with(&holding("fits", 2, 300, 600), json!({"reference": "order"}));
+    stops_at_the_last(&[first, holding("too-much", 2, 300, 700)], "insufficient_funds");
+    assert_eq!(cluster.get("/v1/accounts/2/holds/fits").ok()["status"], "held");
+
+    cluster.post("/v1/accounts/300/limits", json!({"id": "cap", "max_balance": 100})).ok();
+    let capturing = |hold: &str, from: u64, amount| {
+        let terms = json!({"kind": "transfer", "payer": from, "hold": hold, "final": true});
+        with(&transfer(&format!("{hold}-paid"), from, 300, amount), terms)
+    };
+    let dated = with(&capturing("a", 1, 60), json!({"effective_at": "2026-01-01"}));
+    let lines = [holding("a", 1, 300, 60), holding("b", 2, 300, 70), dated, capturing("b", 2, 70)];
+    stops_at_the_last(&lines, "limit_exceeded");
+    assert_eq!(cluster.balance(300), "60");
+}

@@ -93,3 +93,27 @@ fn an_estimate_lies_before_a_commit_that_waited_as_long_as_it_could() {
     let stamped = range.state.high - Duration::from_secs(9);
     assert!(plan(&[store(5, &[&range])]).unwrap().lost_after().unwrap() < stamped);
 }
+
+#[test]
+fn no_cut_lies_before_the_books_began_unless_they_may_be_of_format_9() {
+    let began = second(100);
+    let mut young = of_format_9(100);
+    young.state.founded = Some(began);
+    let minted = |store| Inspection { founded: Some(ClusterId::of("old")), ..store };
+    let exact = plan(&[minted(store(5, &[&young]))]).unwrap();
+    assert_eq!((exact.lost_after(), exact.is_estimated()), (Some(began), false));
+    assert_eq!(exact.ranges[0].lost_after, Some(began));
+    let estimated = plan(&[store(5, &[&young])]).unwrap();
+    assert!(estimated.is_estimated() && estimated.lost_after() < Some(began));
+
+    // One survivor has missed even the first tenure, and is the source of the keys that the other lacks.
+    let mut unopened = replica(2, "az", 1, (0, 0));
+    (unopened.state.closed, unopened.state.high) = (Timestamp::ZERO, Timestamp::ZERO);
+    let mut left = replica(2, "am", 2, (1, 200));
+    left.state.founded = Some(began);
+    let plan = plan(&[store(4, &[&left]), store(5, &[&unopened])].map(minted)).unwrap();
+    assert_eq!((plan.lost_after(), plan.is_estimated()), (Some(began), false));
+    let PlannedRange { id, span, voters, lost_after, .. } = plan.ranges[1].clone();
+    unopened.state.adopt(&plan.adoption, (id, span), &voters, lost_after);
+    assert_eq!(unopened.state.founded, Some(began));
+}
