@@ -6,6 +6,7 @@ With --control an unconfined token has used the reference.
 
 import json
 import sys
+from typing import Any
 
 from lab import Lab, broken, holds, transfer, undecided
 
@@ -18,7 +19,7 @@ with Lab("--nodes", 1, "--zones", 1, "--memory-mib", 256, "--secure") as lab:
         role="admin" if "--control" in sys.argv else token,
     )
 
-    def run(reference):
+    def run(reference: str) -> Any:
         with open(f"{lab.dir}/file.jsonl", "w") as file:
             json.dump({"kind": "transfer", **transfer("old", 100, 101, 7, reference=reference, force=True)}, file)
         return lab.cli("import", file.name)

@@ -41,6 +41,8 @@ pub(crate) struct Reporter {
     had_replicas: Option<Uptime>,
     /// Whether it was catching up, and whether its clock was behind, at the last review.
     condition: (bool, bool),
+    /// The format that it had pinned then.
+    pinned: u8,
 }
 
 /// A stray that keeps a leader's snapshots out, because it looks newer. In one history that soon ends.
@@ -96,6 +98,12 @@ impl Reporter {
         let is_catching_up = self.had_replicas.is_none_or(|then| now - then > LACKING_AFTER);
         self.has_news |= self.condition != (is_catching_up, is_clock_behind);
         self.condition = (is_catching_up, is_clock_behind);
+    }
+
+    /// Takes the format that the node has pinned. A new cluster looks half upgraded until that is reported.
+    pub fn review_format(&mut self, pinned: u8) {
+        let before = std::mem::replace(&mut self.pinned, pinned);
+        self.has_news |= before != 0 && before != pinned;
     }
 
     /// Whether the node has lacked a replica since it started, or for longer than a split takes.

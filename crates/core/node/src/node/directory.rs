@@ -105,7 +105,11 @@ impl Node {
         self.reporter.reached_cluster = self.host.uptime;
         self.reporter.members_digest = response.members_digest;
         self.rounds.hear_roll_call(response.roll_call);
-        response.format.into_iter().for_each(|format| self.config.format.hear(format));
+        match response.format {
+            Some(format) => self.config.format.hear(format),
+            // The directory of a new cluster stores its format at the first report.
+            None => self.reporter.ask_again_soon(),
+        }
         if let Some(grant) = self.guard.hear_of_lanes(response.lane) {
             self.with_each(Replica::take_tenure_back);
             self.guard.enter_lane(grant, &mut self.host);

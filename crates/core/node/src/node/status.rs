@@ -211,6 +211,7 @@ impl Node {
         let now = Now { uptime: self.host.uptime, interval: self.monitor.reading() };
         let Readiness { caught_up, has_replicas, .. } = self.readiness(now);
         self.reporter.review(has_replicas, self.is_clock_behind(), now.uptime);
+        self.reporter.review_format(self.config.format.pinned());
         if self.guard.recovery.has_been_ready
             || !caught_up
             || self.guard.lacks_lane(&self.replicas)

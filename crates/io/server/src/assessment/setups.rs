@@ -123,8 +123,9 @@ mod tests {
                     added_delay: Duration::ZERO,
                     stalls: Duration::ZERO,
                 });
-            let health =
+            let mut health =
                 Health { setup: config.node().setup, peers: peers.collect(), ..Health::default() };
+            health.format.pinned = health.format.newest;
             let (replicas, leases, bytes, load) = Default::default();
             let (member, duty, health) = (config.member(), Duty::Serve, Some(health));
             NodeStatus { member, duty, health, replicas, leases, bytes, load }
