@@ -69,6 +69,12 @@ pub struct Backup {
     // that must stand alone. See journal/bugs/bug-16-self-contained-layer.md.
     #[arg(long)]
     self_contained: bool,
+    /// Begin afresh in a place that this cluster has saved backups in, and that has been emptied
+    // Gains the reuse of a place; there is nothing to measure. Off because a share that is not
+    // mounted looks empty too. Turn it on for one backup, after emptying the place yourself. See
+    // journal/bugs/bug-901-follower-saves-to-a-bare-mount.md.
+    #[arg(long, conflicts_with = "call_off")]
+    allow_empty_place: bool,
 }
 
 pub fn open(url: &str, archive: Option<String>) -> anyhow::Result<Repository> {
@@ -88,7 +94,10 @@ impl Verb for Backup {
 
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         let Some(to) = &self.to else { return call_off(client, output).await };
-        let repository = open(to, self.archive.filter(|_| !self.self_contained))?;
+        let mut repository = open(to, self.archive.filter(|_| !self.self_contained))?;
+        if self.allow_empty_place {
+            repository = repository.allowing_empty();
+        }
         let lines = Lines::new(self.follow || self.is_final);
         if self.follow {
             return follow(client, &repository, self.every, &lines, output).await;

@@ -42,7 +42,7 @@ with tempfile.TemporaryDirectory() as top:
         lab.ok("/v1/transfers/batch", {"transfers": [transfer(f"t{n}", 1, 2, 1) for n in range(500)]})
 
         def is_archived() -> bool:
-            if "lie in the archive" in lab.cli("backup", "--to", place).stdout:
+            if "lie in the archive" in lab.cli("backup", "--to", place, "--allow-empty-place").stdout:
                 return True
             shutil.rmtree(place)
             time.sleep(2)

@@ -17,7 +17,7 @@ FLAGS = "--nodes", 1, "--memory-mib", 256, "--archive-after", "4s"
 
 def is_archived(lab: Lab) -> bool:
     shutil.rmtree(place := f"{lab.dir}/backups", ignore_errors=True)
-    done = lab.cli("backup", "--json", "--to", place, "--archive", f"{lab.dir}/archive")
+    done = lab.cli("backup", "--json", "--to", place, "--allow-empty-place", "--archive", f"{lab.dir}/archive")
     saved = {} if done.returncode else json.loads(done.stdout)
     return bool(saved) and int(saved["items"]) - int(saved["archived_items"]) < 100
 

@@ -45,6 +45,11 @@ impl Archived {
         Ok(names.into_keys().map(String::from).collect())
     }
 
+    /// No item that counts in the file of this name is later than this.
+    pub fn end_of(&self, name: &str) -> Timestamp {
+        parse_name(&name.into()).map_or(self.through, |(end, _)| end.min(self.through))
+    }
+
     /// The items of a file that count.
     pub fn items(&self, name: String, file: Bytes) -> Result<Items> {
         let Self { after, through, .. } = *self;

@@ -2,6 +2,7 @@
 
 mod base;
 mod following;
+mod place;
 mod salvage;
 mod sealed;
 
@@ -49,7 +50,10 @@ pub enum Kind {
     Full,
     Incremental,
     /// Incremental, or full if there is nothing to rest on.
-    Following,
+    Following {
+        /// The place must have this backup of the same command, or a later one.
+        first_saved: Option<Timestamp>,
+    },
     /// The same, for the layers of a final backup.
     Final,
 }
@@ -57,7 +61,7 @@ pub enum Kind {
 impl Kind {
     /// Whether it is one of many that a command takes.
     fn is_one_of_many(self) -> bool {
-        matches!(self, Self::Following | Self::Final)
+        matches!(self, Self::Following { .. } | Self::Final)
     }
 }
 
@@ -78,6 +82,9 @@ pub struct Series<'a> {
     interrupted: Option<Plan>,
     /// The full backup at the bottom, once all files from there up have been seen.
     checked_from: Option<Timestamp>,
+    /// The newest backup that was there when it began.
+    newest_seen: Option<Timestamp>,
+    is_place_noted: bool,
 }
 
 impl<'a> Series<'a> {
@@ -106,14 +113,13 @@ impl<'a> Series<'a> {
             return Err(refusal);
         }
         let catalog = Catalog::read(repository).await?;
-        let below = base::choose(repository, &catalog, &books, kind)?;
         let is_recovered = books.gaps.last().is_some_and(|gap| {
             let restored = ranges.first().map(|range| range.unfenced());
             restored != Some(Contents::Restored { backup: gap.intact_through, began: books.began })
         });
         let mut series = Self {
+            nodes: Nodes::new(&client),
             client,
-            nodes: Nodes::default(),
             repository,
             progress,
             kind,
@@ -121,10 +127,15 @@ impl<'a> Series<'a> {
             sealed_at: None,
             is_recovered,
             books,
-            base: below.as_ref().map(Base::of),
+            base: None,
             interrupted: None,
             checked_from: None,
+            newest_seen: catalog.newest(),
+            is_place_noted: false,
         };
+        series.refuse_emptied(&catalog).await?;
+        let below = base::choose(repository, &catalog, &series.books, kind).await?;
+        series.base = below.as_ref().map(Base::of);
         series.interrupted = Plan::interrupted(repository, &catalog, &series.purpose()).await?;
         if let Some(at) = sealed_at.filter(|_| salvage.is_none()) {
             series.note_seal(at);
@@ -167,13 +178,15 @@ impl<'a> Series<'a> {
                 is_resumable: false,
             };
             let filled = async {
+                if self.base.is_none() {
+                    self.refuse_vanished().await?;
+                }
                 let manifest = layer.fill(&mut reach, self.purpose(), self.interrupted.as_ref());
-                let (manifest, tokens) = join(manifest, self.nodes.tokens()).await;
-                let manifest = Arc::new(Manifest { tokens, ..manifest? });
+                let tokens = self.nodes.tokens(is_final || self.kind == Kind::Final);
+                let (manifest, tokens) = join(manifest, tokens).await;
+                let (manifest, tokens) = (manifest?, tokens?);
+                let manifest = Arc::new(Manifest { tokens, ..manifest });
                 if manifest.tokens.is_none() {
-                    if is_final || self.kind == Kind::Final {
-                        return Err(Error::NoTokens);
-                    }
                     self.progress.note(NO_TOKENS);
                 }
                 Result::Ok((self.check_place(&manifest).await?, manifest))
@@ -190,7 +203,7 @@ impl<'a> Series<'a> {
             }
             match error {
                 Error::KeysCollected => {}
-                Error::Cluster(_) => return Err(error),
+                Error::Cluster(_) | Error::PlaceIsAway(_) => return Err(error),
                 _ if self.interrupted.take().is_some() => {
                     self.progress.note(&format!("cannot resume, and so beginning afresh: {error}"));
                 }
@@ -204,14 +217,19 @@ impl<'a> Series<'a> {
             return Ok(ended?.summary());
         }
         let (at, name) = (manifest.timestamp, Manifest::name(manifest.timestamp));
-        if let Err(error) = repository.write(&name, manifest.encode()).await {
+        let write = repository.write(&name, manifest.encode());
+        if let Err(error) = repository.add_file((claim, &name), write).await {
             repository.abandon(claim).await;
             return Err(error);
         }
         let needs = manifest.parts().map(|part| &*part.name).chain([&*name]);
         repository.release(claim, &BTreeSet::from_iter(needs)).await;
         repository.manifest(at).await?.ok_or(Error::Unfinished(at))?;
-        self.nodes.note_saved(at).await;
+        self.note_place(manifest.format).await;
+        if let Err(error) = self.nodes.note_saved(at).await {
+            self.progress
+                .note(&format!("warning: the nodes' metrics may miss this backup: {error}"));
+        }
 
         let resumed_items = self.interrupted.take().map_or(0, |plan| plan.adopted_items());
         let summary = Summary { resumed_items, tasks, ..manifest.summary() };

@@ -96,6 +96,11 @@ impl Catalog {
         }
     }
 
+    /// The newest backup that has a manifest, whether or not that can be read.
+    pub fn newest(&self) -> Option<Timestamp> {
+        self.saved.keys().next_back().max(self.unreadable.keys().next_back()).copied()
+    }
+
     /// The newest backup of this cluster.
     pub fn newest_of(&self, cluster: &str) -> Option<&Arc<Manifest>> {
         self.saved.values().rfind(|it| it.cluster.as_deref().unwrap_or_default() == cluster)

@@ -79,9 +79,9 @@ impl Repository {
         Ok(None)
     }
 
-    /// Has `write` put a part into a job's folder. The job may end at any moment, or the directory cease to be
-    /// mounted. A part that came too late is taken out again, or it would look like a backup that has lost its manifest.
-    pub(crate) async fn add_part(
+    /// Has `write` put a file into a job's folder. The job may end at any moment, or the directory cease to be
+    /// mounted. A file that came too late is taken out again, or it would look like a backup, or one that has lost its manifest.
+    pub(crate) async fn add_file(
         &self,
         (claim, name): (Claim, &str),
         write: impl Future<Output = Result<()>>,
@@ -218,7 +218,7 @@ async fn a_part_that_lands_after_its_backup_gave_up_is_not_left() {
         repository.discard(claim).await;
         repository.write(&name, Vec::new()).await
     };
-    let added = repository.add_part((claim, &name), late).await;
+    let added = repository.add_file((claim, &name), late).await;
     assert_eq!(repository.list().await.unwrap(), []);
     assert!(added.is_err());
 }
@@ -238,7 +238,7 @@ async fn a_late_part_of_one_try_at_a_cut_spoils_no_later_try() {
         repository.write(&saved, b"saved".into()).await?;
         repository.write(&name, b"late".into()).await
     };
-    repository.add_part((failed, &name), late).await.ok();
+    repository.add_file((failed, &name), late).await.ok();
     assert_eq!(fs::read(place.path().join(saved)).ok(), Some(b"saved".into()));
 }
 

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use tally_client::{Error as ClusterError, ErrorClass, Invalid};
 use tally_types::{Contents, Timestamp, UnknownFormat};
 
 use crate::BucketError;
@@ -78,6 +79,26 @@ pub enum Error {
          take a full backup"
     )]
     BaseNeedsArchive(Timestamp),
+    #[error(
+        "backup {0} names files of the archive at {1}, which the archive that was given does not have. A \
+         layer rests on one archive, so take a full backup"
+    )]
+    BaseNeedsOtherArchive(Timestamp, String),
+    #[error(
+        "this cluster has saved backups there, and the place now has none. Check that it is mounted. If \
+         you have emptied it, give --allow-empty-place"
+    )]
+    PlaceEmptied,
+    #[error(
+        "the place is empty, and the directory does not answer whether it once had backups. If it is \
+         new, give --allow-empty-place"
+    )]
+    PlaceUnknown,
+    #[error(
+        "the place had backup {0}, and now lacks it. Check that it is mounted. If you have emptied it, \
+         take a full backup with --allow-empty-place"
+    )]
+    PlaceIsAway(Timestamp),
     #[error("backup {0} is ahead of this cluster's clocks")]
     FromTheFuture(Timestamp),
     #[error("other backups keep taking the folder that this one has chosen; run it again")]
@@ -174,6 +195,61 @@ pub enum Error {
     Disk(#[from] std::io::Error),
 }
 
+/// What an [`Error`] comes from. Every decision to wait, to fall back or to give up rests on this.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Cause {
+    /// An outage of the cluster.
+    Cluster,
+    /// Another command has taken a step.
+    Rival,
+    /// The store has failed, or a clock or an upgrade has yet to catch up.
+    Surroundings,
+    /// The place or the archive lacks something that may yet come. A directory that is not mounted seems to have lost its files.
+    Files,
+    /// The place has several histories, until a backup comes that contains them all.
+    Fork,
+    /// The place has backups that will never be of use.
+    OtherFiles,
+    /// Somebody must change the command, its release, its token or the cluster.
+    Refusal,
+}
+
+/// Whether a scan was refused because the nodes no longer keep the versions at its moment, or do not yet.
+pub fn is_beyond_retention(error: &ClusterError) -> bool {
+    matches!(error, ClusterError::Invalid(Invalid { field, .. }) if field == "at")
+}
+
+impl Cause {
+    fn of_cluster(error: &ClusterError) -> Self {
+        match error.class() {
+            ErrorClass::Transient | ErrorClass::InDoubt => Self::Cluster,
+            // A long wait for the store leaves a backup's moment behind.
+            ErrorClass::Permanent if is_beyond_retention(error) => Self::Cluster,
+            // A range takes items only for the step that it has reached.
+            ErrorClass::Permanent if matches!(error, ClusterError::Invalid(it) if it.field == "restore") => {
+                Self::Rival
+            }
+            ErrorClass::Permanent | ErrorClass::Blocked | ErrorClass::Unintelligible => {
+                Self::Refusal
+            }
+        }
+    }
+
+    fn of_bucket(error: &BucketError) -> Self {
+        match error {
+            BucketError::Timeout | BucketError::Store(_) | BucketError::Disk(_) => {
+                Self::Surroundings
+            }
+            BucketError::Damaged(_)
+            | BucketError::NoAncestor
+            | BucketError::Unlisted
+            | BucketError::Inherited(..)
+            | BucketError::Parquet(_) => Self::Files,
+            BucketError::Url(_) => Self::Refusal,
+        }
+    }
+}
+
 impl Error {
     pub(crate) const UNINTELLIGIBLE: Self = Self::Cluster(tally_client::Error::Unintelligible);
 
@@ -186,45 +262,67 @@ impl Error {
         }
     }
 
+    pub(crate) fn cause(&self) -> Cause {
+        match self {
+            Self::Cluster(error) | Self::CutShort(error) => Cause::of_cluster(error),
+            Self::Bucket(error) => Cause::of_bucket(error),
+            Self::NoTokens | Self::PlaceUnknown | Self::KeysCollected => Cause::Cluster,
+            Self::Overtaken | Self::Unclaimed | Self::HalfSealed => Cause::Rival,
+            Self::Store(_)
+            | Self::Disk(_)
+            | Self::FromTheFuture(_)
+            | Self::FormatIsNotActive(_) => Cause::Surroundings,
+            Self::NoBackup
+            | Self::Unfinished(_)
+            | Self::BeyondBackups(_)
+            | Self::LoadedBeyond(_)
+            | Self::Damaged { .. }
+            | Self::Unreadable(..)
+            | Self::OtherArchive(_)
+            | Self::PlaceIsAway(_) => Cause::Files,
+            Self::Forked(..) => Cause::Fork,
+            Self::Format(_) | Self::NotContinued(_) => Cause::OtherFiles,
+            Self::KeysNotCovered { .. }
+            | Self::NoKeys(_)
+            | Self::BeyondCut(_)
+            | Self::CutIsTaken
+            | Self::NotEmpty
+            | Self::SameName(_)
+            | Self::Restoring(_)
+            | Self::OtherChain(_)
+            | Self::Standby
+            | Self::NoStandby
+            | Self::Promoted
+            | Self::BaseNeedsArchive(_)
+            | Self::BaseNeedsOtherArchive(..)
+            | Self::PlaceEmptied
+            | Self::OtherHistory
+            | Self::OtherBooks(_)
+            | Self::WouldHide(_)
+            | Self::PassedBy(_)
+            | Self::TokensAreAway(_)
+            | Self::Offered(_)
+            | Self::Shut(_)
+            | Self::SealedWithLoss(_)
+            | Self::RaisedWithLoss(_)
+            | Self::Mismatch
+            | Self::CalledOff
+            | Self::Sealed
+            | Self::FinalIsThere(_)
+            | Self::LeftRaised(_)
+            | Self::LeftSealed(_)
+            | Self::Refused(_) => Cause::Refusal,
+        }
+    }
+
     /// Whether the cluster, a clock or the store failed, so that the same work may succeed later.
     pub(crate) fn is_passing(&self) -> bool {
-        match self {
-            Self::Cluster(error) => error.is_passing(),
-            Self::Bucket(error) => matches!(error, BucketError::Store(_) | BucketError::Disk(_)),
-            other => matches!(other, Self::Store(_) | Self::Disk(_) | Self::FromTheFuture(_)),
-        }
+        matches!(self.cause(), Cause::Cluster | Cause::Surroundings)
     }
 
     /// Whether the place lacks something that a standby wants, so that it may still open as of an earlier moment.
     pub(crate) fn is_of_the_place(&self) -> bool {
-        matches!(
-            self,
-            Self::NoBackup
-                | Self::Forked(..)
-                | Self::Damaged { .. }
-                | Self::Unreadable(..)
-                | Self::Format(_)
-                | Self::NotContinued(_)
-                | Self::LoadedBeyond(_)
-        )
-    }
-
-    /// Whether an outage can have caused it. A directory that is not mounted seems to have lost its files,
-    /// and a long wait for the store leaves a backup's moment behind the nodes' retention.
-    pub(crate) fn may_be_outage(&self) -> bool {
-        self.is_passing()
-            || matches!(
-                self,
-                Self::Damaged { .. }
-                    | Self::Unfinished(_)
-                    | Self::Unreadable(..)
-                    | Self::Unclaimed
-                    | Self::OtherArchive(_)
-                    | Self::Bucket(_)
-                    | Self::HalfSealed
-                    | Self::NoTokens
-                    | Self::Cluster(tally_client::Error::Invalid(_))
-            )
+        matches!(self.cause(), Cause::Files | Cause::Fork | Cause::OtherFiles)
     }
 }
 
@@ -270,4 +368,17 @@ impl fmt::Display for Offer {
 
 pub fn damaged(file: impl ToString, problem: &'static str) -> Error {
     Error::Damaged { file: file.to_string(), problem }
+}
+
+#[test]
+fn only_what_a_range_says_of_a_step_or_a_moment_is_waited_out_of_all_that_is_invalid() {
+    let causes = |reason: &str| {
+        let error = ClusterError::from(tally_types::Failure::Invalid(reason.into()));
+        [Error::Cluster(error.clone()).cause(), Error::CutShort(error).cause()]
+    };
+    let release = format!("{}format 14 is too old for this cluster", tally_types::WRONG_RELEASE);
+    assert_eq!(causes(&release), [Cause::Refusal; 2]);
+    assert_eq!(causes("a recovered cluster takes no restore"), [Cause::Refusal; 2]);
+    assert_eq!(causes("restore: the range is not taking that layer"), [Cause::Rival; 2]);
+    assert_eq!(causes("at: is older than the history that is kept"), [Cause::Cluster; 2]);
 }

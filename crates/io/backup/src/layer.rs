@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::TryFutureExt;
 use tally_client::{Error as ClusterError, Expected, History, Via, with_retries};
-use tally_types::{COLLECTED_PREFIX, FORMATS, Key, Position, ScanKind, Scanned, Span, Timestamp};
+use tally_types::{COLLECTED_PREFIX, Key, Position, ScanKind, Scanned, Span, Timestamp};
 
 use crate::{
     Error, Result,
@@ -12,6 +12,7 @@ use crate::{
     chain::Chain,
     cluster,
     copying::{Plan, Purpose, copy},
+    error::is_beyond_retention,
     manifest::{LastWrite, Manifest},
     moment::{Moment, Survey},
     part::Part,
@@ -107,10 +108,10 @@ impl Layer<'_> {
         let last_write = holdings.last_write;
         let last_write =
             last_write.map(|(timestamp, key)| LastWrite { timestamp, key: hex::encode(&*key) });
-        // An earlier release can restore it for as long as the cluster can go back to that release.
-        let format = self.scheduler.client.format(Via::RouteBriefly).await;
+        // It is asked for last, since an upgrade may have been finalized meanwhile.
+        let format = self.scheduler.nodes.format(self.scheduler.client).await?;
         Ok(Manifest {
-            format: format.map_or(FORMATS.newest, |format| format.target),
+            format,
             timestamp: self.at,
             cluster: Some(self.books.cluster.clone()),
             began: self.books.began,
@@ -176,7 +177,7 @@ impl Layer<'_> {
     fn shorten(&self, since: Timestamp, error: Error) -> Result<Reach> {
         let half = (self.at - since) / 2;
         match error {
-            Error::Cluster(ClusterError::Invalid(_)) if !half.is_zero() => {
+            Error::Cluster(error) if is_beyond_retention(&error) && !half.is_zero() => {
                 // A restored cluster's versions begin at the restored moment, which halving must not skip.
                 let restored = self.books.gaps.iter().map(|gap| gap.intact_through);
                 let restored = restored.filter(|it| since < *it && *it < self.at);
@@ -184,7 +185,7 @@ impl Layer<'_> {
                 Ok(Reach(Some(restored.map(|it| self.at - it).fold(half, Ord::max))))
             }
             // A range that lost nothing may have collected what they were at the cut.
-            Error::Cluster(ClusterError::Invalid(_)) if self.is_cut => Ok(Reach(None)),
+            Error::Cluster(error) if is_beyond_retention(&error) && self.is_cut => Ok(Reach(None)),
             error => Err(error),
         }
     }

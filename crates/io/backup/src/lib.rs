@@ -83,7 +83,7 @@ pub use restore::{Target, restore};
 pub use standby::{Followed, Promoted, Promotion, Tokens, promote, stand_by};
 pub use tally_archive::Error as BucketError;
 use tally_types::Timestamp;
-pub use task::{Answer, Call, Direction, Job, MAX_CALL_BYTES, Source, SourceToken};
+pub use task::{Answer, Call, Direction, Job, MAX_CALL_BYTES, PlaceHash, Source, SourceToken};
 pub use worker::{TASK_BYTES, in_background};
 
 /// What was backed up or restored.

@@ -37,6 +37,7 @@ const MIN_WINDOWED: Duration = Duration::from_secs(600);
 /// Nor is a backup cut into windows if it is smaller than this.
 const MIN_WINDOWED_BYTES: u64 = 1 << 20;
 const ARCHIVE_POLL: Duration = Duration::from_millis(100);
+const ARCHIVE_WARNING_AFTER: Duration = Duration::from_secs(60);
 /// Nodes evict a window after their next flush, which comes within this.
 const FLUSH_PAUSE: Duration = Duration::from_secs(1);
 /// Earlier formats have no [`Call::Origin`].
@@ -78,7 +79,7 @@ impl<'a> Loader<'a> {
         progress: &'a dyn Progress,
     ) -> Result<Self> {
         let name = with_retries(|| client.cluster_name()).await?;
-        let (nodes, tasks) = Default::default();
+        let (nodes, tasks) = (Nodes::new(client), TaskCounts::default());
         Ok(Self { client, repository, progress, nodes, tasks, name, noted: None })
     }
 
@@ -136,7 +137,7 @@ impl<'a> Loader<'a> {
         if with_retries(|| client.format(Via::Route)).await?.active < FIRST_FORMAT_WITH_ORIGINS {
             return Ok(None);
         }
-        match self.nodes.insist(client, &Call::Origin(at, told)).await? {
+        match self.nodes.insist(&Call::Origin(at, told)).await? {
             Answer::Origin(origin) => Ok(origin),
             _ => Err(Error::UNINTELLIGIBLE),
         }
@@ -280,7 +281,7 @@ impl<'a> Loader<'a> {
             let mark = mark.filter(|_| stage.checked == Timestamp::ZERO);
             let mut loaded = 0;
             if let Some(mark) = mark {
-                loaded = loads.len().min(self.nodes.note_loaded(mark, 0).await);
+                loaded = loads.len().min(self.nodes.note_loaded(mark, 0).await?);
             }
             if let Some(places) = places.take()
                 && (stage.sealed, loaded) == (Timestamp::ZERO, 0)
@@ -343,7 +344,7 @@ impl<'a> Loader<'a> {
         if times.bytes() < MIN_WINDOWED_BYTES || goal.at < stage.checked + MIN_WINDOWED {
             return Ok(Vec::new());
         }
-        match self.nodes.insist(self.client, &Call::Archiving).await? {
+        match self.nodes.insist(&Call::Archiving).await? {
             Answer::Archiving(Some((due, memory))) if stage.checked + MIN_WINDOWED < due => {
                 let mut ends = times.windows(memory);
                 ends.retain(|end| stage.sealed < *end && *end <= due && *end < goal.at);
@@ -361,7 +362,12 @@ impl<'a> Loader<'a> {
 
     async fn await_archive(&self, through: Timestamp) -> Result<()> {
         self.progress.begin("archiving", 1);
+        let began = Instant::now();
         while with_retries(|| self.client.archived_through()).await? < through {
+            if began.elapsed() > ARCHIVE_WARNING_AFTER {
+                self.progress
+                    .note("warning: waiting for this cluster's archive; see the nodes' logs");
+            }
             sleep(ARCHIVE_POLL).await;
         }
         sleep(FLUSH_PAUSE).await;
@@ -451,14 +457,13 @@ async fn load_parts(
             until_checkpoint(began).await;
             let first_left = left.borrow().first().copied();
             if let Some(loaded) = first_left.filter(|first| *first > noted) {
-                noted = nodes.note_loaded(mark, loaded).await;
+                noted = nodes.note_loaded(mark, loaded).await?;
             }
         }
     };
     tokio::select! {
         ended = scheduler.run(work, take) => ended?,
-        () = checkpoints => {}
+        failure = checkpoints => return failure,
     }
-    nodes.note_loaded(mark, loads.len()).await;
-    Ok(())
+    nodes.note_loaded(mark, loads.len()).await.map(drop)
 }

@@ -16,7 +16,8 @@ use tally_archive::{Bucket, locate};
 use tally_types::Timestamp;
 
 use crate::{
-    Result, archived::Archived, claim::Claim, damaged, host::permit, manifest::Manifest, part::Part,
+    Result, archived::Archived, claim::Claim, damaged, host::permit, manifest::Manifest,
+    part::Part, task::PlaceHash,
 };
 
 /// How long a request is retried while the store fails.
@@ -31,6 +32,10 @@ pub const PARALLEL_REQUESTS: usize = 64;
 pub struct Repository {
     /// With no relative path, so that nodes can be given it.
     pub(crate) url: String,
+    /// Of `url`, and of the path as it was given. A link that lies on a share is gone once that is not mounted.
+    pub(crate) names: Vec<PlaceHash>,
+    /// Whether the operator has said that the place may have lost its backups.
+    pub(crate) may_be_empty: bool,
     pub(crate) bucket: Bucket,
     /// The same place, for requests that nothing rests on. Deletions are, since a store may refuse them.
     pub(crate) brief: Bucket,
@@ -52,8 +57,17 @@ pub fn resolve(url: &str) -> Result<String> {
 impl Repository {
     /// Takes a URL, as [`Bucket::open`] does.
     pub fn open(url: &str) -> Result<Self> {
+        let resolved = resolve(url)?;
+        let mut names = vec![PlaceHash::of(&resolved)];
+        if Bucket::directory_of(url)?.is_some() {
+            let given = std::path::absolute(url.split_once("://").map_or(url, |(_, path)| path))?;
+            names.push(PlaceHash::of(&given.to_string_lossy()));
+            names.dedup();
+        }
         Ok(Self {
-            url: resolve(url)?,
+            url: resolved,
+            names,
+            may_be_empty: false,
             bucket: Bucket::open_retrying(url, OUTAGE_TIMEOUT)?,
             brief: Bucket::open_retrying(url, BRIEF_TIMEOUT)?,
             archive: None,
@@ -67,6 +81,11 @@ impl Repository {
     /// lie in an archive are looked for there, and not where their backups found them.
     pub fn with_archive(self, url: &str) -> Result<Self> {
         Ok(Self { archive: Some(resolve(url)?), ..self })
+    }
+
+    /// A backup then begins afresh in a place that has become empty.
+    pub fn allowing_empty(self) -> Self {
+        Self { may_be_empty: true, ..self }
     }
 
     /// Fails soon if nothing answers at the store's address, which is more often a mistake than an

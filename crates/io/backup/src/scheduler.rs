@@ -102,7 +102,7 @@ pub struct Scheduler<'a> {
     pub repository: &'a Repository,
     pub progress: &'a dyn Progress,
     pub counts: TaskCounts,
-    nodes: &'a Nodes,
+    pub nodes: &'a Nodes,
     job: Job,
     workers: BTreeMap<NodeId, NodeWorker>,
     enlisting: JoinSet<(NodeId, std::result::Result<Answer, String>)>,

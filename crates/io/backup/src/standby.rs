@@ -10,7 +10,7 @@ mod tokens;
 
 pub use following::{Followed, stand_by};
 pub use promotion::{Promoted, Promotion, promote};
-use tally_client::{Client, with_retries};
+use tally_client::with_retries;
 use tally_types::{Contents, RestorePurpose};
 pub use tokens::Tokens;
 
@@ -20,11 +20,6 @@ use crate::{
     nodes::Nodes,
     task::{Answer, Call, Source},
 };
-
-/// Whether a range may have refused items because another command has taken a step.
-fn is_refused_step(error: &tally_client::Error) -> bool {
-    matches!(error, tally_client::Error::Invalid(_))
-}
 
 fn is_past_following(first: Contents) -> bool {
     matches!(first, Contents::Restored { .. })
@@ -37,7 +32,7 @@ async fn reached(loader: &mut Loader<'_>) -> Result<Contents> {
     let first = with_retries(|| client.first_contents()).await?;
     match first {
         Contents::Staged(_) if first.is_standby() => return Ok(first),
-        Contents::Restored { .. } if source(client, &mut loader.nodes).await?.is_some() => {
+        Contents::Restored { .. } if source(&loader.nodes).await?.is_some() => {
             return Ok(first);
         }
         _ => {}
@@ -50,8 +45,8 @@ async fn reached(loader: &mut Loader<'_>) -> Result<Contents> {
     }
 }
 
-async fn source(client: &Client, nodes: &mut Nodes) -> Result<Option<Source>> {
-    match nodes.insist(client, &Call::Source(None)).await? {
+async fn source(nodes: &Nodes) -> Result<Option<Source>> {
+    match nodes.insist(&Call::Source(None)).await? {
         Answer::Source(source) => Ok(source),
         _ => Err(Error::UNINTELLIGIBLE),
     }

@@ -3,6 +3,7 @@
 //! A node keeps nothing between two calls. Every task is idempotent, and takes seconds, so the
 //! command may give it to another worker at any time.
 
+use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 use tally_types::{Contents, Position, Scan, ScanKind, Span, Timestamp};
 
@@ -45,6 +46,27 @@ pub enum Call {
     /// Tells where the books come from that this standby loads from this moment on, or with `None` only asks. Answered
     /// with `Origin`. New in format 14.
     Origin(Timestamp, Option<Origin>),
+    /// Asks whether the cluster has ever saved a backup in a place. Answered with `Place`. New in format 14.
+    Place {
+        /// Of one of its names.
+        hash: PlaceHash,
+        /// Tells that it has.
+        has_backup: bool,
+    },
+}
+
+/// What a cluster knows a place by, so that it stores no URL.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PlaceHash(pub [u8; 16]);
+
+impl PlaceHash {
+    /// Clusters of earlier formats note no places.
+    pub const FIRST_FORMAT: u8 = 14;
+
+    pub(crate) fn of(name: &str) -> Self {
+        let hash = digest(&SHA256, name.trim_end_matches('/').as_bytes());
+        Self(*hash.as_ref().first_chunk().expect("it has 32 bytes"))
+    }
 }
 
 /// Where the backups are that a standby follows.
@@ -159,6 +181,8 @@ pub enum Answer {
     TakenOver(Vec<SourceToken>),
     /// What the cluster has been told of that moment.
     Origin(Option<Origin>),
+    /// Whether the place has been noted.
+    Place(bool),
 }
 
 impl Task {

@@ -60,7 +60,8 @@ pub struct Verified<'a> {
     pub unknown_write: Option<Timestamp>,
 }
 
-/// Reads every part, and checks that the layers of history make up the whole of it, together with what a standby `has`.
+/// Reads every part that may have news, and checks that the layers of history make up the whole of it, together with what a
+/// standby `has`.
 pub async fn verify<'a>(
     scheduler: &mut Scheduler<'_>,
     chain: &'a Chain,
@@ -149,7 +150,11 @@ fn loads_of<'a>(
     let after = moment.after;
     for layer in layers.iter().filter(|layer| after < Some(layer.timestamp)) {
         let load = |part| Load { part, moment: moment.clone(), start: None, written: None };
-        loads.extend(parts(layer).iter().map(load));
+        // The source's archive may be lost, and a full backup names all of it.
+        let may_have_news = |part: &&Part| {
+            part.archived.as_ref().is_none_or(|it| Some(it.end_of(&part.name)) > moment.after)
+        };
+        loads.extend(parts(layer).iter().filter(may_have_news).map(load));
         moment.after = Some(layer.timestamp);
     }
     loads
@@ -173,4 +178,22 @@ async fn survey_all(
         Ok(Vec::new())
     };
     scheduler.run(work, take).await
+}
+
+#[test]
+fn a_standby_reads_only_the_archived_files_that_end_after_what_it_has() {
+    let file = |end: u64| {
+        let (url, after, through) = ("/archive".into(), Timestamp::ZERO, Timestamp(30));
+        let name = format!("east/history/date=1970-01-01/{end}-00000000000000aa.parquet");
+        let mut part = Part::of(name, 1, &[]);
+        part.archived = Some(crate::archived::Archived { url, after, through });
+        part
+    };
+    let history = vec![file(10), file(20), file(40), Part::of("50/0".into(), 1, &[])];
+    let full = [Arc::new(Manifest { timestamp: Timestamp(50), history, ..Manifest::default() })];
+    let read = |has: Option<u64>| {
+        let moment = Moment { after: has.map(Timestamp), ..Moment::LAST };
+        loads_of(&full, |layer| &layer.history, &moment).len()
+    };
+    assert_eq!([None, Some(9), Some(10), Some(29), Some(30)].map(read), [4, 4, 3, 2, 1]);
 }

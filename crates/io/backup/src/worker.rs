@@ -105,7 +105,7 @@ impl<C: Cluster + Clone> Worker<C> {
             return Ok(Answer::Copied(None, scans.into()));
         };
         let write = self.repository.write(&part.name, file);
-        self.repository.add_part((claim, &part.name), write).await?;
+        self.repository.add_file((claim, &part.name), write).await?;
         Ok(Answer::Copied(Some(part), scans.into()))
     }
 
@@ -114,7 +114,7 @@ impl<C: Cluster + Clone> Worker<C> {
         part.name = claim.part_name(number);
         let to = Path::from(&*part.name);
         let copy = self.repository.bucket.copy(&from, &to).err_into();
-        self.repository.add_part((claim, &part.name), copy).await?;
+        self.repository.add_file((claim, &part.name), copy).await?;
         Ok(Answer::Copied(Some(part), Vec::new()))
     }
 

@@ -3,6 +3,8 @@
 //! A client keeps to the cluster that it first reached. To it, a node of another cluster is a node that is
 //! down, until none of its own is left to answer. Then every call fails. The same holds for a node whose format it does not know.
 
+mod any_node;
+
 use std::{
     collections::BTreeMap,
     sync::{Arc, OnceLock},
@@ -25,9 +27,10 @@ use tokio::{
     task::JoinSet,
     time::{Instant, error::Elapsed, sleep, timeout},
 };
-use tonic::{Code, Request, Status, Streaming, metadata::MetadataMap};
+use tonic::{Code, Request, Response, Status, Streaming, metadata::MetadataMap};
 
-use self::proto::{Batch, MembersRequest, routing_client::RoutingClient};
+pub use self::any_node::AnyNode;
+use self::proto::{Batch, MembersRequest, MembersResponse, routing_client::RoutingClient};
 pub use crate::channel::{
     Bearer, Channel, QUICK_RESEND, channel, check_address, state_format, state_node, stated_format,
     stated_pass, tune_for_latency,
@@ -57,6 +60,8 @@ const QUEUED_MESSAGES: usize = 4096;
 const RECONNECT_PAUSE: (Duration, Duration) =
     (Duration::from_millis(50), Duration::from_millis(400));
 const REFRESH_PAUSE: Duration = Duration::from_millis(250);
+/// How many addresses are tried at once, unless more were given.
+const MAX_ASKED: usize = 8;
 const OTHER_CLUSTER: &str = "a node of another cluster is at its address";
 
 #[derive(Debug, thiserror::Error)]
@@ -165,14 +170,14 @@ impl Client {
             Ok(seeds) => seeds,
             Err(trouble) => return Err(book.explain(trouble).await),
         };
-        let tenant = book.tenant.get().copied();
+        let (tenant, any_node) = (book.tenant.get().copied(), AnyNode::new(book.clone()));
         let client = Self::start(Settings { seeds, ..settings }, |inbox| {
             inbox.set_zones(book.zones());
             let mut tasks = JoinSet::new();
             tasks.spawn(book.clone().keep_current(inbox.clone()));
             Streams { book, inbox, queues: Map::default(), tasks }
         });
-        Ok(client.of_tenant(tenant))
+        Ok(Self::over(client.cluster.connected(tenant, any_node)))
     }
 }
 
@@ -212,7 +217,7 @@ impl Book {
         asked.sort();
         asked.dedup();
         rand::seq::SliceRandom::shuffle(&mut asked[..], &mut rand::rng());
-        asked.truncate(self.given.len().max(8));
+        asked.truncate(self.given.len().max(MAX_ASKED));
         if asked.is_empty() {
             return Err("no address was given".into());
         }
@@ -265,14 +270,14 @@ impl Book {
         }
     }
 
-    /// Who the node at `address` says that the members are. A denial is an answer too, which any
+    /// Asks a node for the members, and fails unless it is one that this client can use. A denial is an answer too, which any
     /// other node would repeat.
-    async fn members(
+    async fn greet(
         &self,
-        address: String,
+        channel: Channel,
         refusal: &OnceLock<Rejection>,
-    ) -> Result<Result<Vec<(NodeId, u16, String)>, Status>, Trouble> {
-        let answer = self.dial(&address).await?.members(MembersRequest {}).await;
+    ) -> Result<Result<Response<MembersResponse>, Status>, Trouble> {
+        let answer = routing(channel).members(MembersRequest {}).await;
         let answer = match answer.and_then(|it| check_format(it.metadata()).map(|()| it)) {
             Err(status) if denial(&status).is_some() => return Ok(Err(status)),
             Err(status) if status.code() == Code::FailedPrecondition => {
@@ -285,7 +290,19 @@ impl Book {
             _ = refusal.set(Rejection::OtherCluster);
             return Err(OTHER_CLUSTER.into());
         }
-        let answer = answer.into_inner();
+        Ok(Ok(answer))
+    }
+
+    /// Who the node at `address` says that the members are.
+    async fn members(
+        &self,
+        address: String,
+        refusal: &OnceLock<Rejection>,
+    ) -> Result<Result<Vec<(NodeId, u16, String)>, Status>, Trouble> {
+        let answer = match self.greet(self.dial(&address).await?, refusal).await? {
+            Ok(answer) => answer.into_inner(),
+            Err(denied) => return Ok(Err(denied)),
+        };
         if let Some(accounts) = &answer.accounts {
             _ = self.tenant.set(accounts.parse()?);
         }
@@ -299,14 +316,17 @@ impl Book {
         members.collect::<Result<_, Trouble>>().map(Ok)
     }
 
-    async fn dial(&self, address: &str) -> Result<RoutingClient<Channel>, Trouble> {
-        let channel = channel(address, self.credentials.as_ref()).await.inspect_err(|error| {
+    async fn dial(&self, address: &str) -> Result<Channel, Trouble> {
+        channel(address, self.credentials.as_ref()).await.inspect_err(|error| {
             if let Some(&mismatch) = error.downcast_ref() {
                 _ = self.mismatch.set(mismatch);
             }
-        })?;
-        Ok(RoutingClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES))
+        })
     }
+}
+
+fn routing(channel: Channel) -> RoutingClient<Channel> {
+    RoutingClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES)
 }
 
 struct Streams {
@@ -388,7 +408,7 @@ impl Link {
     /// the address is forgotten.
     async fn open(&self) -> Result<Option<Result<Session, Status>>, Trouble> {
         let address = self.address().await?;
-        let mut client = self.book.dial(&address).await?;
+        let mut client = routing(self.book.dial(&address).await?);
         let (sender, mut batches) = mpsc::channel(1);
         // Nothing is sent until the node has taken the token, so a refusal leaves no call in doubt.
         let mut request = Request::new(stream::poll_fn(move |context| batches.poll_recv(context)));

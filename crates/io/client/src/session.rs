@@ -28,6 +28,7 @@ use crate::{
     confinement::census,
     driver::{self, Completion, Lane},
     feed::Detach,
+    grpc::AnyNode,
     openings::refuse_other_terms,
     reservations::account_seen,
 };
@@ -92,6 +93,7 @@ struct Terms {
     deadline: Option<Instant>,
     expected: Option<Arc<Expectation>>,
     tenant: Option<Tenant>,
+    any_node: Option<Arc<AnyNode>>,
     /// Whether it keeps tenants and their names apart itself, as a gateway must. Otherwise the nodes do.
     is_enforcing: bool,
     pass: GatePass,
@@ -105,6 +107,7 @@ impl Session {
             deadline: None,
             expected: None,
             tenant: None,
+            any_node: None,
             is_enforcing: false,
             pass: GatePass::None,
         }))
@@ -114,6 +117,16 @@ impl Session {
     fn changed(mut self, change: impl FnOnce(&mut Terms)) -> Self {
         change(Arc::make_mut(&mut self.0));
         self
+    }
+
+    /// The same session, with what its transport has learnt by connecting.
+    pub(crate) fn connected(self, tenant: Option<Tenant>, any_node: AnyNode) -> Self {
+        self.changed(|it| (it.tenant, it.any_node) = (tenant, Some(any_node.into())))
+    }
+
+    /// For the nodes' other services. It reaches none unless the client was [connected](Client::connect) over gRPC.
+    pub fn any_node(&self) -> Arc<AnyNode> {
+        self.0.any_node.clone().unwrap_or_default()
     }
 
     fn until(&self, deadline: Instant) -> Self {
@@ -350,11 +363,6 @@ impl Client {
     /// The same client, which does only what `tenant` may, if there is one. This is for a node's gateway.
     pub fn confined_to(self, tenant: Option<Tenant>) -> Self {
         Self::over(self.cluster.changed(|it| (it.tenant, it.is_enforcing) = (tenant, true)))
-    }
-
-    /// The same client, which knows that the nodes confine it to `tenant`.
-    pub(crate) fn of_tenant(self, tenant: Option<Tenant>) -> Self {
-        Self::over(self.cluster.changed(|it| it.tenant = tenant))
     }
 
     /// Has the whole pool hold unconfined callers to tenants' names and references, once a client is

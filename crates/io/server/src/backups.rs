@@ -3,6 +3,7 @@
 //! [`tally_backup::Host`] limits where a task may go, and a [`TaskGateway`] what it may ask of the cluster.
 
 mod marks;
+mod places;
 mod standby;
 
 use std::{
@@ -26,7 +27,7 @@ use tokio::{sync::Semaphore, time::sleep};
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
-use self::marks::Mark;
+use self::{marks::Mark, places::Places};
 use crate::{
     Config,
     access::{Caller, Stored, TokenTable, rules},
@@ -56,6 +57,7 @@ pub struct Backups {
     newest: Arc<AtomicU64>,
     /// The age at which the node archives history, if it does, and its memory in bytes.
     archiving: Option<(Duration, u64)>,
+    places: Places,
     is_secure: bool,
     upgrade: Arc<Upgrade>,
     stop: CancellationToken,
@@ -79,6 +81,7 @@ impl Backups {
             archiving: archive
                 .as_ref()
                 .map(|_| (config.archive_after, (config.memory_mib as u64) << 20)),
+            places: Places::new(),
             is_secure: config.certs.is_some(),
             host: Host::new(cluster, backup_places, archive).into(),
             gateway,
@@ -139,6 +142,11 @@ impl Backups {
                 let known = standby::origin(&self.gateway, at, told).await;
                 Ok(Answer::Origin(known.map_err(Problem::from)?))
             }
+            Call::Place { hash, has_backup } => {
+                let noted =
+                    self.places.is_noted(&self.gateway, hash, has_backup.then_some(&caller));
+                Ok(Answer::Place(noted.await?))
+            }
             Call::TakeOver(row) => {
                 let tokens = standby::take_over(&self.gateway, &caller, &row, self.is_secure).await;
                 Ok(Answer::TakenOver(tokens.map_err(Problem::from)?))
@@ -197,7 +205,7 @@ fn permission_for(call: &Call) -> Permission {
             Direction::Backup { .. } => Permission::Audit,
             Direction::Restore(_) => Permission::Administer,
         },
-        Call::Saved(_) | Call::Tokens => Permission::Audit,
+        Call::Saved(_) | Call::Tokens | Call::Place { .. } => Permission::Audit,
         Call::Loaded { .. }
         | Call::Archiving
         | Call::Source(_)

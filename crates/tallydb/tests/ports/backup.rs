@@ -4,6 +4,7 @@ mod gaps;
 mod histories;
 mod layers;
 mod nodes;
+mod places;
 mod standby;
 mod stores;
 mod tenants;
@@ -617,29 +618,6 @@ fn layers_taken_during_and_after_a_full_backup_outlive_the_backups_before_it() {
             (&json!(full), json!(balance))
         );
     }
-}
-
-/// Deletes a backup as soon as another begins to copy.
-struct Pruner(PathBuf);
-
-impl Progress for Pruner {
-    fn begin(&self, _: &'static str, _: u64) {
-        let _ = fs::remove_dir_all(&self.0);
-    }
-
-    fn advance(&self, _: u64, _: u64) {}
-}
-
-#[test]
-fn a_layer_whose_base_is_deleted_while_it_is_taken_fails() {
-    let (source, archive) = (Cluster::start(1), tempfile::tempdir().unwrap());
-    let pruner = Pruner(archive.path().join(source.back_up(&[], archive.path()).to_string()));
-    let Blocking { client, runtime } = &source.connect();
-    let repository = Repository::open(archive.path().to_str().unwrap()).unwrap();
-    let taken = runtime.block_on(tally_backup::backup(client, &repository, true, &pruner));
-    let complaint = taken.expect_err("it cannot be restored").to_string();
-    assert!(complaint.contains("is missing"), "{complaint}");
-    assert_eq!(fs::read_dir(archive.path()).unwrap().count(), 0);
 }
 
 /// Flips a bit in a backup's first part once that is written, as a bad disk might.

@@ -3,11 +3,13 @@
 use tally_client::History;
 
 use super::Kind;
-use crate::{Error, Repository, Result, catalog::Catalog, chain::Chain, manifest::Manifest};
+use crate::{
+    Error, Repository, Result, catalog::Catalog, chain::Chain, manifest::Manifest, part::Part,
+};
 
 /// The chain that a backup of this kind goes on, or `None` if it is to be a full one. Fails unless the backup would
 /// contain all others in the catalog.
-pub fn choose(
+pub async fn choose(
     repository: &Repository,
     catalog: &Catalog,
     books: &History,
@@ -27,8 +29,20 @@ pub fn choose(
     let Some(below) = below else {
         return if kind.is_one_of_many() { Ok(None) } else { Err(Error::NoBackup) };
     };
-    if repository.archive.is_none() && below.parts().any(|part| part.archived.is_some()) {
-        return Err(Error::BaseNeedsArchive(below.top().timestamp));
+    let url_of = |part: &Part| part.archived.as_ref().map(|it| it.url.clone());
+    let elsewhere =
+        below.parts().filter(|it| it.archived.is_some() && url_of(it) != repository.archive);
+    let (elsewhere, top) = (Vec::from_iter(elsewhere), below.top().timestamp);
+    if let Some(url) = elsewhere.first().copied().and_then(url_of) {
+        if repository.archive.is_none() {
+            return Err(Error::BaseNeedsArchive(top));
+        }
+        // The archive may have moved. Otherwise it is another cluster's, and no restore could find both once either moves.
+        match repository.glance_at(elsewhere).await {
+            Err(Error::Damaged { .. }) if kind.is_one_of_many() => return Ok(None),
+            Err(Error::Damaged { .. }) => return Err(Error::BaseNeedsOtherArchive(top, url)),
+            found => found?,
+        }
     }
     Ok(Some(below))
 }

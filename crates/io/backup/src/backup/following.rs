@@ -6,13 +6,13 @@ use tally_client::{Client, Error as ClusterError};
 use tokio::time::sleep;
 
 use super::{Kind, Series};
-use crate::{Error, Progress, Repository, Result, Summary};
+use crate::{Error, Progress, Repository, Result, Summary, error::Cause};
 
 /// A follower looks at the whole repository this often, for a newer full backup and for lost files.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// Takes a layer `every` so often, and tells `saved` of each. It begins with a full backup if the repository
-/// has none, and from then on outlasts any outage of the cluster or the store. It returns once the
+/// has none, and from then on outlasts any outage of the cluster or the store, and never begins another place. It returns once the
 /// cluster is fenced for good, and the repository has a final backup.
 pub async fn follow(
     client: &Client,
@@ -22,11 +22,12 @@ pub async fn follow(
     mut saved: impl FnMut(Summary),
 ) -> Result<()> {
     repository.reach().await?;
-    let mut has_ever_saved = false;
+    let mut first_saved = None;
     loop {
         let (reviewed, mut has_saved) = (Instant::now(), false);
         let layers = async {
-            let mut series = Series::begin(client, repository, Kind::Following, progress).await?;
+            let kind = Kind::Following { first_saved };
+            let mut series = Series::begin(client, repository, kind, progress).await?;
             while !has_saved || reviewed.elapsed() < REVIEW_INTERVAL {
                 let began = Instant::now();
                 let summary = series.take().await?;
@@ -35,24 +36,30 @@ pub async fn follow(
                     return Ok(true);
                 }
                 has_saved = true;
+                first_saved.get_or_insert(summary.backup);
                 sleep(every.saturating_sub(began.elapsed())).await;
             }
             Result::Ok(false)
         };
-        let ended = layers.await;
-        has_ever_saved |= has_saved;
-        match ended {
+        match layers.await {
             Ok(true) => return Ok(()),
             Ok(false) => {}
             // The next series finds the seal.
             Err(Error::Cluster(ClusterError::Fenced(_))) => sleep(Duration::from_secs(1)).await,
             // What the last layer rested on may have been deleted, in favour of a newer full backup.
-            Err(error) if has_saved || (has_ever_saved && error.may_be_outage()) => {
+            Err(error) if has_saved || (first_saved.is_some() && may_pass(&error)) => {
                 progress
                     .note(&format!("warning: a layer failed, and will be taken again: {error}"));
                 sleep(Duration::from_secs(1)).await;
             }
             Err(error) => return Err(error),
         }
+    }
+}
+
+fn may_pass(error: &Error) -> bool {
+    match error.cause() {
+        Cause::Cluster | Cause::Rival | Cause::Surroundings | Cause::Files => true,
+        Cause::Fork | Cause::OtherFiles | Cause::Refusal => false,
     }
 }

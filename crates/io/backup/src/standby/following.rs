@@ -6,11 +6,12 @@ use tally_client::{Client, with_retries};
 use tally_types::{Contents, RestorePurpose, STANDBY_CHAIN, Timestamp};
 use tokio::time::sleep;
 
-use super::{is_past_following, is_refused_step, reached};
+use super::{is_past_following, reached};
 use crate::{
     Error, Progress, Repository, Result,
     catalog::{Catalog, floor},
     chain::Chain,
+    error::Cause,
     loader::{Goal, Loader},
     part::Part,
     task::{Call, Source},
@@ -79,19 +80,11 @@ struct Follower<'a> {
 impl Follower<'_> {
     /// A place that has never worked is more often a mistake than an outage.
     fn outlasts(&self, error: &Error) -> bool {
-        let is_of_the_cluster = match error {
-            Error::Cluster(error) => error.is_passing() || is_refused_step(error),
-            other => matches!(other, Error::Overtaken | Error::CutShort(_)),
-        };
-        let is_of_the_place = matches!(
-            error,
-            Error::NoBackup
-                | Error::BeyondBackups(_)
-                | Error::LoadedBeyond(_)
-                | Error::FormatIsNotActive(_)
-        );
-        (self.is_standby && (is_of_the_cluster || matches!(error, Error::Forked(..))))
-            || (self.reported.is_some() && (is_of_the_place || error.may_be_outage()))
+        match error.cause() {
+            Cause::Cluster | Cause::Rival | Cause::Fork => self.is_standby,
+            Cause::Surroundings | Cause::Files => self.reported.is_some(),
+            Cause::OtherFiles | Cause::Refusal => false,
+        }
     }
 
     async fn is_promoted(&self) -> bool {
@@ -158,9 +151,9 @@ impl Follower<'_> {
         Ok(())
     }
 
-    async fn note_source(&mut self) -> Result<()> {
-        let Loader { client, repository, ref mut nodes, .. } = self.loader;
+    async fn note_source(&self) -> Result<()> {
+        let Loader { repository, ref nodes, .. } = self.loader;
         let source = Source { place: repository.url.clone(), archive: repository.archive.clone() };
-        nodes.insist(client, &Call::Source(Some(source))).await.map(drop)
+        nodes.insist(&Call::Source(Some(source))).await.map(drop)
     }
 }

@@ -10,7 +10,7 @@ use tally_types::{Contents, RestorePurpose, RestoreStage, STANDBY_CHAIN, Span, T
 use tokio::time::timeout;
 
 use super::{
-    is_past_following, is_refused_step,
+    is_past_following,
     offer::Search,
     reached, source,
     tokens::{Intent, Row, Tokens},
@@ -19,6 +19,7 @@ use crate::{
     Error, Offer, Progress, Repository, Result, Target,
     catalog::{Catalog, Patience},
     chain::Chain,
+    error::Cause,
     lineage::Origin,
     loader::{Goal, Loader},
     manifest::Manifest,
@@ -82,7 +83,7 @@ pub async fn promote(
     if !first.is_standby() && !matches!(first, Contents::Restored { .. }) {
         return Err(if first.is_shut() { Error::in_the_way(first) } else { Error::NoStandby });
     }
-    let followed = source(client, &mut Nodes::default()).await?.ok_or(Error::NoStandby)?;
+    let followed = source(&Nodes::new(client)).await?.ok_or(Error::NoStandby)?;
     let mut repository = Repository::open(promotion.place.as_ref().unwrap_or(&followed.place))?;
     if let Some(archive) = promotion.archive.as_ref().or(followed.archive.as_ref()) {
         repository = repository.with_archive(archive)?;
@@ -93,8 +94,8 @@ pub async fn promote(
         match (Attempt { loader: &mut loader, promotion, reached: before }).run().await {
             // A follower, or another promotion, has taken a step.
             Err(Error::Overtaken) => {}
-            Err(Error::Cluster(error))
-                if is_refused_step(&error) && reached(&mut loader).await? != before => {}
+            Err(error)
+                if error.cause() == Cause::Rival && reached(&mut loader).await? != before => {}
             ended => return ended,
         }
     }

@@ -61,7 +61,7 @@ impl Row {
 
     /// In a cluster that is open already, this only lists the tokens.
     pub async fn take_over(self, loader: &mut Loader<'_>) -> Result<Tokens> {
-        match loader.nodes.insist(loader.client, &Call::TakeOver(self.1)).await {
+        match loader.nodes.insist(&Call::TakeOver(self.1)).await {
             Ok(Answer::TakenOver(listed)) => Ok(Tokens { as_of: self.0, listed }),
             Ok(_) => Err(Error::UNINTELLIGIBLE),
             Err(Error::Cluster(error)) => Err(Error::CutShort(error)),

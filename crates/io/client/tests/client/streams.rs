@@ -111,6 +111,23 @@ fn calls_fail_for_good_once_no_node_is_of_a_format_that_the_client_knows() {
     assert_eq!(error.clone().blaming("cursor"), error);
 }
 
+/// These nodes have no directory. The one that the client was given has lost its disk, and with that its pin.
+#[test]
+fn without_the_directory_the_pinned_format_is_the_highest_that_a_node_has_just_stated() {
+    let (runtime, nodes, leader) = (Runtime::new().unwrap(), Nodes::new(), Leader::default());
+    let [pinned, blank] = [(); 2].map(|()| Arc::new(AtomicU8::new(FORMATS.oldest)));
+    let _one = serve_as(Service(NodeId(1), nodes.clone(), leader.clone(), pinned.clone()));
+    let (_two, address) = serve_as(Service(NodeId(2), nodes, leader, blank.clone()));
+    let client = connect(&runtime, &address);
+    let format = || runtime.block_on(client.cluster().any_node().pinned_format(&client));
+    assert_eq!(format(), Ok(FORMATS.oldest));
+    pinned.store(FORMATS.newest, SeqCst);
+    assert_eq!(format(), Ok(FORMATS.newest));
+
+    [pinned, blank].iter().for_each(|node| node.store(FORMATS.newest + 1, SeqCst));
+    assert!(matches!(format(), Err(Error::Invalid(why)) if why.is_wrong_release()));
+}
+
 #[test]
 fn only_silence_is_worth_another_try_at_connecting() {
     let (runtime, format) = (Runtime::new().unwrap(), Arc::new(AtomicU8::new(FORMATS.newest + 1)));

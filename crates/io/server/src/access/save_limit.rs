@@ -1,4 +1,4 @@
-//! A rate limit on the one write that an auditor may make, which is to a [named cursor](tally_ledger::named_cursor).
+//! A rate limit on the writes that an auditor may make. By default it is that of a [named cursor](tally_ledger::named_cursor).
 //!
 //! Each save is kept for good, and a token that only reads must not be able to fill the disks quickly.
 
@@ -16,21 +16,32 @@ const INTERVAL: Duration = Duration::from_millis(50);
 const BURST: Duration = Duration::from_secs(5);
 
 /// The generic cell rate algorithm, for each token's name.
-#[derive(Default)]
 pub struct SaveLimit {
+    interval: Duration,
+    burst: Duration,
     /// When each will have paid for its saves so far.
     paid_at: Mutex<Map<Arc<str>, Instant>>,
 }
 
+impl Default for SaveLimit {
+    fn default() -> Self {
+        Self::new(INTERVAL, BURST)
+    }
+}
+
 impl SaveLimit {
+    pub fn new(interval: Duration, burst: Duration) -> Self {
+        Self { interval, burst, paid_at: Mutex::default() }
+    }
+
     /// Counts a save, unless that is one too many.
     pub fn allows(&self, token: &Arc<str>, now: Instant) -> bool {
         let mut all = self.paid_at.lock();
         all.retain(|_, paid_at| *paid_at > now);
         let paid_at = all.entry(token.clone()).or_insert(now);
-        let has_room = *paid_at < now + BURST;
+        let has_room = *paid_at < now + self.burst;
         if has_room {
-            *paid_at += INTERVAL;
+            *paid_at += self.interval;
         }
         has_room
     }

@@ -18,10 +18,10 @@ use super::{DENIED, NO, interrupt_restore, layers::rewrite, timestamp};
 use crate::{Cluster, eventually, send_once, transfer};
 
 /// `restore --follow`, which is killed when this is dropped.
-struct Follower(Child, Lines<BufReader<ChildStdout>>);
+pub struct Follower(Child, Lines<BufReader<ChildStdout>>);
 
 impl Follower {
-    fn start(standby: &Cluster, place: &Path) -> Self {
+    pub fn start(standby: &Cluster, place: &Path) -> Self {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tallydb"));
         command.args(["restore", "--follow", "--json", "--dir"]).arg(standby.dir.path());
         let mut child = command.arg("--from").arg(place).stdout(Stdio::piped()).spawn().unwrap();
@@ -30,7 +30,7 @@ impl Follower {
     }
 
     #[track_caller]
-    fn reaches(&mut self, backup: Timestamp) {
+    pub fn reaches(&mut self, backup: Timestamp) {
         let mut moments = self.1.by_ref().map(|it| serde_json::from_str(&it.unwrap()).unwrap());
         assert!(moments.any(|it| timestamp(&it) == backup), "the follower has ended");
     }
@@ -55,7 +55,7 @@ impl Cluster {
 }
 
 /// A standby that has this backup, and no follower.
-fn standby_at(place: &Path, backup: Timestamp) -> Cluster {
+pub fn standby_at(place: &Path, backup: Timestamp) -> Cluster {
     let standby = Cluster::empty(1, Options::default());
     Follower::start(&standby, place).reaches(backup);
     standby
@@ -63,7 +63,7 @@ fn standby_at(place: &Path, backup: Timestamp) -> Cluster {
 
 /// Promotes a standby as after a disaster: it must first refuse, and offer this moment.
 #[track_caller]
-fn promote_at(standby: &Cluster, at: Timestamp, flags: &str) -> Value {
+pub fn promote_at(standby: &Cluster, at: Timestamp, flags: &str) -> Value {
     let (offered, complaint) = standby.offer("restore --promote");
     assert!(offered == at && complaint.contains("send again"), "{complaint}");
     standby.run(format!("restore --promote --at {at} {flags}").trim_end()).unwrap()
@@ -88,7 +88,7 @@ fn first_part(place: &Path, backup: Timestamp) -> PathBuf {
 }
 
 #[track_caller]
-fn refuses(cluster: &Cluster, line: &str, why: &str) {
+pub fn refuses(cluster: &Cluster, line: &str, why: &str) {
     let (code, complaint) = cluster.run(line).unwrap_err();
     assert!(code == NO && complaint.contains(why), "{code}: {complaint}");
 }

@@ -95,3 +95,26 @@ fn the_same_command_finishes_a_restore_though_a_newer_backup_has_come() {
     assert_eq!(of_newest.balance(2), "1000");
     of_chosen.refuses_restore(place.path(), &format!("--at {first}"));
 }
+
+/// Deletes a backup as soon as another begins to copy.
+struct Pruner(PathBuf);
+
+impl Progress for Pruner {
+    fn begin(&self, _: &'static str, _: u64) {
+        let _ = fs::remove_dir_all(&self.0);
+    }
+
+    fn advance(&self, _: u64, _: u64) {}
+}
+
+#[test]
+fn a_layer_whose_base_is_deleted_while_it_is_taken_fails() {
+    let (source, archive) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let pruner = Pruner(archive.path().join(source.back_up(&[], archive.path()).to_string()));
+    let Blocking { client, runtime } = &source.connect();
+    let repository = Repository::open(archive.path().to_str().unwrap()).unwrap();
+    let taken = runtime.block_on(tally_backup::backup(client, &repository, true, &pruner));
+    let complaint = taken.expect_err("it cannot be restored").to_string();
+    assert!(complaint.contains("is missing"), "{complaint}");
+    assert_eq!(fs::read_dir(archive.path()).unwrap().count(), 0);
+}
