@@ -9,7 +9,7 @@ use tally_ledger::{
 use tally_types::{Denial, Fenced, NodeFormat, Timestamp, When};
 use tokio::time::sleep;
 
-use crate::{Client, Cluster, Session, Via};
+use crate::{Client, Cluster, GatePass, Session, Via};
 
 const POLL: Duration = Duration::from_millis(50);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -85,7 +85,7 @@ impl IdSwitch {
     pub async fn run(self, format: Arc<NodeFormat>) {
         let backfill = self.client.backfill().expect("a gateway has gates").clone();
         backfill.wait_for_books().await;
-        let switch = Self::of(self.client.ahead_of_gates());
+        let switch = Self::of(self.client.with_pass(GatePass::Node));
         loop {
             match switch.make().await {
                 Ok(true) | Err(Error::Fenced(Fenced { sealed_at: Some(_) })) => return,
