@@ -1,30 +1,41 @@
-//! Excerpts: what a [`Tenant`] is shown of a commit that debits its accounts, and whose payer is an outsider.
+//! Excerpts: what a [`Tenant`] is shown of a write that debits its accounts, and has a leg outside its span.
 //!
-//! The record of such a commit lies under the outsider. A gateway reads it for the tenant, and gives out a memo of
-//! the same kind that has only the tenant's own legs. So an excerpt reads as any other transfer or hold does,
-//! but its legs need not sum to zero, and its payer is in none of them. It is never stored, and no write may have one.
+//! A gateway gives out a memo of the same kind that has only the tenant's own legs. So an excerpt reads as any other
+//! transfer or hold does, but its legs need not sum to zero, and its payer may be in none of them. It is never stored,
+//! and no write may have one.
+//!
+//! If the payer is an outsider, the record lies under that account, and the gateway reads it for the tenant. Otherwise the
+//! tenant asks for it, and the answer is [redacted](Tenant::redact_records) on its way.
+
+mod redaction;
 
 use tally_types::{Key, Value, Version, wire};
 
 use crate::{
-    Tenant, Transfer, TransferId,
+    AccountId, Leg, Tenant, Transfer, TransferId,
     feed::Kind,
     hold::NewTerms,
     keys,
-    memo::{self, Adjusted, EndingMemo, Extras, Membership, Memo, Options, Reversal},
+    memo::{self, Adjusted, EndingMemo, Extras, Mark, Membership, Memo, Options, Reversal},
     pointer,
 };
 
 /// The excerpt of one transfer, and which of the transfer's legs it has.
 struct Cut {
-    memo: Value,
+    payer: AccountId,
+    legs: Vec<Leg>,
+    metadata: String,
+    extras: Extras,
     is_kept: Vec<bool>,
 }
 
 impl Cut {
     /// `None` unless the transfer with this memo debits one of the tenant's accounts.
-    fn of(tenant: Tenant, id: TransferId, memo: &[u8]) -> Option<Self> {
-        let whole = Transfer::from_memo(id, memo).ok()?;
+    fn of_memo(tenant: Tenant, id: &TransferId, memo: &[u8]) -> Option<Self> {
+        Self::of(tenant, &Transfer::from_memo(id.clone(), memo).ok()?)
+    }
+
+    fn of(tenant: Tenant, whole: &Transfer) -> Option<Self> {
         whole.debits().iter().find(|leg| tenant.has(leg.account))?;
         let Extras {
             reference,
@@ -32,26 +43,40 @@ impl Cut {
             effective_at,
             batch,
             hold: _,
-            outside_payer: _,
+            excerpt_payer: _,
+            excerpt_mark: _,
             is_plain_day: _,
             options,
         } = whole.extras.as_deref().cloned().unwrap_or_default();
-        let extras = Extras {
+        let mut cut = Self {
+            payer: whole.payer(),
+            legs: whole.legs().iter().filter(|leg| tenant.has(leg.account)).copied().collect(),
+            metadata: whole.metadata().into(),
+            extras: Extras::default(),
+            is_kept: whole.legs().iter().map(|leg| tenant.has(leg.account)).collect(),
+        };
+        let reversal = reversal.map(|Reversal { original, mut allowances }| {
+            cut.apply(&mut allowances);
+            Reversal { original, allowances }
+        });
+        let batch =
+            batch.map(|it| Membership { digest: [0; 16], place: it.place, steps: Vec::new() });
+        let excerpt_mark = options.sweep.map(|_| Mark::Sweep);
+        let options = Options { two_sided: Vec::new(), sweep: None, ..options };
+        cut.extras = Extras {
             reference,
-            reversal: reversal.map(|it| Reversal { original: it.original, allowances: Vec::new() }),
+            reversal,
             effective_at,
-            batch: batch.map(|it| Membership {
-                digest: [0; 16],
-                place: it.place,
-                steps: Vec::new(),
-            }),
-            options: Options { two_sided: Vec::new(), ..options },
+            batch,
+            excerpt_mark,
+            options,
             ..Extras::default()
         };
-        let own = whole.legs().iter().filter(|leg| tenant.has(leg.account));
-        let memo = memo::encode_excerpt(whole.payer(), own, whole.metadata(), extras);
-        let is_kept = whole.legs().iter().map(|leg| tenant.has(leg.account)).collect();
-        Some(Self { memo, is_kept })
+        Some(cut)
+    }
+
+    fn memo(&self) -> Value {
+        memo::encode_excerpt(self.payer, self.legs.iter(), &self.metadata, self.extras.clone())
     }
 
     /// Cuts a list that has an item for each leg.
@@ -64,7 +89,11 @@ impl Cut {
         adjusted.iter_mut().for_each(|it| self.apply(&mut it.amounts));
     }
 
-    fn apply_to_ending(&self, ending: &mut EndingMemo) {
+    fn apply_to_ending(&mut self, ending: &mut EndingMemo) {
+        let shows_all = ending.amounts.iter().zip(&self.is_kept).all(|it| *it.0 == 0 || *it.1);
+        // A hold's first leg is its payer's.
+        self.extras.excerpt_mark = (shows_all && self.is_kept[0]).then_some(Mark::WholeCapture);
+        ending.transfer = self.memo();
         let moves = |amounts: &[i64]| amounts.iter().any(|amount| *amount != 0);
         let is_capture = moves(&ending.amounts);
         self.apply(&mut ending.amounts);
@@ -77,16 +106,18 @@ impl Tenant {
     /// The excerpt of the commit whose record has this key and memo. `None` unless it is a transfer, a hold or a
     /// step of a hold that debits one of the tenant's accounts.
     pub fn excerpt(self, key: &[u8], memo: &[u8]) -> Option<Value> {
-        let (_, id, _) = keys::parse_record(key)?;
-        let replace = |held: &mut Value| {
-            Cut::of(self, id.clone(), held).inspect(|it| *held = it.memo.clone())
-        };
+        self.excerpt_under(&keys::parse_record(key)?.1, memo)
+    }
+
+    fn excerpt_under(self, id: &TransferId, memo: &[u8]) -> Option<Value> {
+        let replace =
+            |held: &mut Value| Cut::of_memo(self, id, held).inspect(|it| *held = it.memo());
         let mut parsed = Memo::parse(memo).ok()?;
         match &mut parsed {
-            Memo::Transfer(_) => return Some(Cut::of(self, id, memo)?.memo),
+            Memo::Transfer(_) => return Some(Cut::of_memo(self, id, memo)?.memo()),
             Memo::Hold(hold) => drop(replace(&mut hold.transfer)?),
             Memo::Ending(ending, adjusted, options) => {
-                let cut = replace(&mut ending.transfer)?;
+                let mut cut = Cut::of_memo(self, id, &ending.transfer)?;
                 cut.apply_to_ending(ending);
                 cut.apply_to_terms(adjusted);
                 options.over &= !ending.is_rest;
@@ -108,7 +139,8 @@ impl Tenant {
     pub fn excerpt_of_terms(self, key: &[u8], memo: &[u8], terms: &[u8]) -> Option<Value> {
         let Memo::Hold(hold) = Memo::parse(memo).ok()? else { return None };
         let mut terms: NewTerms = wire::decode(terms).ok()?;
-        Cut::of(self, keys::parse_transfer(key)?.1, &hold.transfer)?.apply(&mut terms.amounts);
+        Cut::of_memo(self, &keys::parse_transfer(key)?.1, &hold.transfer)?
+            .apply(&mut terms.amounts);
         Some(Value::new(&wire::encode(&terms)))
     }
 
@@ -129,7 +161,7 @@ impl Tenant {
     }
 }
 
-/// The one key at which scans list the excerpt of this record. Every excerpt has one: the first row that it writes, of the
+/// The one key at which scans list the excerpt of an outsider's record. Every such excerpt has one: the first row that it writes, of the
 /// accounts that it debits. A capture that is not final may write none of those, and is then listed at its first pointer.
 pub fn listed_at(key: &[u8], excerpt: &[u8]) -> Option<Key> {
     let first = |transfer: &Transfer| Some(keys::account(transfer.payers_leg().account));

@@ -20,7 +20,7 @@ pub use self::fields::{CaptureOptions, Change, ImportedLife, OpeningTerms};
 pub(crate) use self::{
     extras::{Extras, Membership, Options, Reversal, Sweep},
     fields::{Adjusted, AdjustmentMemo, EndingMemo, HoldMemo, OpeningMemo},
-    transfer::{TransferMemo, TransferParts, encode_excerpt, encode_plain, encode_transfer},
+    transfer::{Mark, TransferMemo, TransferParts, encode_excerpt, encode_plain, encode_transfer},
 };
 use crate::{AccountId, Day, Invalid};
 

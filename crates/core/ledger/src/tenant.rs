@@ -5,10 +5,10 @@
 //!
 //! | Keys | A tenant has |
 //! |---|---|
-//! | Accounts, and all that lies under an account | Those of its span |
+//! | Accounts, and all that lies under an account | Those of its span, but no allowance, which may be for an outsider's leg |
 //! | Names and references | A *namespace* of its own. It sees the entries that lead into its span |
 //! | Tags | Any. It sees the postings that debit its accounts |
-//! | Outsiders' transfers and holds | [Excerpts](crate::excerpt) of those that debit its accounts |
+//! | Transfers and holds that have a leg outside | [Excerpts](crate::excerpt) of those that debit its accounts |
 //! | Users' keys | Those that start with [its prefix](Tenant::key_prefix) |
 //! | [Named cursors](crate::named_cursor) | Those of its namespace |
 //! | The ids of commits of those | [Its own](CommitIds), which it shares with unconfined callers that write only its keys |
@@ -185,15 +185,22 @@ impl Tenant {
             }
             DataRequest::Find(key) if self.may_share(key) => Access::Mediated,
             DataRequest::Read { key, .. } | DataRequest::History { key, .. }
-                if keys::hold_of_row(key).is_some_and(|hold| self.may_share(&hold)) =>
+                if keys::hold_of_row(key)
+                    .is_some_and(|hold| self.may_share(&hold) || self.owns(&hold)) =>
             {
                 Access::Mediated
             }
             DataRequest::Find(key)
             | DataRequest::Read { key, .. }
             | DataRequest::History { key, .. }
-            | DataRequest::HistoryAfter { key, .. } => Access::direct_if(self.owns(key)),
-            DataRequest::Scan { span, .. } if !self.covers(span) => Access::Forbidden,
+            | DataRequest::HistoryAfter { key, .. } => {
+                Access::direct_if(self.owns(key) && !is_allowance(key))
+            }
+            DataRequest::Scan { span, .. }
+                if !self.covers(span) || is_allowance(&span.start.key) =>
+            {
+                Access::Forbidden
+            }
             DataRequest::Scan { span, kind, .. } => {
                 match (kind, keys::is_unique(&span.start.key)) {
                     (ScanKind::Rows(_), true) => Access::Mediated,
@@ -225,7 +232,7 @@ impl Tenant {
         let is_void = || matches!(keys::parse_record(id), Some((.., Some(keys::Step::Void))));
         let is_release = |op: &Op| {
             let takes_nothing = matches!(op.action, Action::Release { taking: 0, .. });
-            takes_nothing && op.key.first() == Some(&keys::ALLOWANCE_PREFIX) && is_void()
+            takes_nothing && is_allowance(&op.key) && is_void()
         };
         let judged = ops.iter().filter(|op| !is_release(op));
         judged.map(|op| self.access_to_op(op)).fold(of_id, Access::max)
@@ -270,6 +277,10 @@ impl Tenant {
             _ => false,
         }
     }
+}
+
+fn is_allowance(key: &[u8]) -> bool {
+    key.first() == Some(&keys::ALLOWANCE_PREFIX)
 }
 
 /// Whether the keys with this first byte go on with the account that they belong to.

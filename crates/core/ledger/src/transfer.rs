@@ -10,7 +10,8 @@ mod tags;
 use std::{borrow::Cow, sync::Arc};
 
 use tally_types::{
-    Action, DataRequest, Op, Outcome, Record, Request, Response, Timestamp, Transaction, Value,
+    Action, DataRequest, Op, Outcome, Record, Refusal, Request, Response, Timestamp, Transaction,
+    Value,
 };
 
 pub(crate) use self::extras::check_local_day;
@@ -94,8 +95,8 @@ impl Transfer {
     /// The debited account with the lowest number. A capture has its hold's payer. If every leg is
     /// zero, every account counts as debited.
     pub fn payer(&self) -> AccountId {
-        let outsider = self.extras.as_ref().and_then(|extras| extras.outside_payer);
-        outsider.unwrap_or(self.payers_leg().account)
+        let named = self.extras.as_ref().and_then(|extras| extras.excerpt_payer);
+        named.unwrap_or(self.payers_leg().account)
     }
 
     /// The currency of all its legs, unless they are in several.
@@ -110,11 +111,12 @@ impl Transfer {
         own.map(|leg| leg.amount.unsigned_abs()).sum()
     }
 
-    /// The payer's leg. In a capture that is an excerpt, or that begins with another currency than its payer's, that of
+    /// The payer's leg. In a capture whose payer is not shown, or that begins with another currency than its payer's, that of
     /// the first account that the capture itself debits.
     fn leading_debit(&self) -> &Leg {
         let payers = self.payers_leg();
-        let stands_in = |leg: &Leg| self.is_excerpt() || leg.currency != payers.currency;
+        let stands_in =
+            |leg: &Leg| self.payer() != payers.account || leg.currency != payers.currency;
         self.legs.first().filter(|leg| leg.amount < 0 && stands_in(leg)).unwrap_or(payers)
     }
 
@@ -189,7 +191,7 @@ impl Transfer {
     pub(crate) fn memo_in(&self, batch: Option<Membership>) -> Value {
         let own = self.extras.as_deref().cloned().unwrap_or_default();
         let (extras, swept) =
-            (Extras { batch, hold: None, ..own }, self.is_sweep().then(|| self.legs[1].amount));
+            (Extras { batch, hold: None, ..own }, self.sweep().map(|_| self.legs[1].amount));
         memo::encode_transfer(&self.asked_legs(), &self.metadata, &extras, swept)
     }
 
@@ -281,7 +283,7 @@ impl Transfer {
         retry::refuse_if_new(&response, || self.fitness())?;
         let record = pointer::own_record(self.payer(), response)?;
         let memo = TransferMemo::of(&record.memo).ok_or(Error::IdConflict(Difference::Kind))?;
-        if self.extras.is_some() || memo.has_extras() {
+        if self.extras.is_some() || memo.has_extras() || memo.is_excerpt() {
             let first = Self::read(self.id.clone(), memo);
             let first = first.or(Err(Error::Unintelligible))?;
             self.check_repeats(&first)?;
@@ -299,7 +301,7 @@ impl Transfer {
         let closes = |it: &Self| it.sweep().map(|sweep| sweep.closes);
         let difference = if closes(self) != closes(first) {
             Difference::Sweep
-        } else if self.asked_legs() != first.asked_legs() {
+        } else if first.is_excerpt() || self.asked_legs() != first.asked_legs() {
             Difference::Legs
         } else if self.is_forced() != first.is_forced() {
             Difference::Force
@@ -327,14 +329,22 @@ impl Transfer {
                 Receipt::from_record(record, self.payer(), self.blames())
             }
             None => {
-                let blames = self.ops_by_row().into_iter().map(|(_, blame)| blame);
+                let blames = self.op_blames().into_iter();
                 let receipt = Receipt::from_record(record, self.payer(), blames)?;
                 let has_swept = self.is_sweep() && receipt.status == Status::Committed;
-                let swept = has_swept.then(|| self.legs[1].amount);
+                let swept = has_swept.then(|| -self.legs[0].amount);
                 Ok(Receipt { swept, ..receipt.forced_if(self.is_forced()) })
             }
             Some(membership) => membership.receipt(self, record),
         }
+    }
+
+    /// The blame of each of its operations, whether it is in a batch, or has a transaction to itself.
+    pub(crate) fn op_blames(&self) -> Vec<Blame> {
+        if self.has_plain_legs() || self.place_in_batch().is_some() {
+            return self.blames().collect();
+        }
+        self.ops_by_row().into_iter().map(|(_, blame)| blame).collect()
     }
 
     pub(crate) fn blames(&self) -> impl Iterator<Item = Blame> {
@@ -389,14 +399,18 @@ pub(crate) fn check_metadata(metadata: &str) -> Result<(), Invalid> {
 }
 
 impl Membership {
+    /// Which of the transfer's own operations was refused, if the batch was declined for one of those.
+    pub(crate) fn own_op(&self, op: u32, why: &Refusal) -> Option<usize> {
+        self.steps.iter().position(|own| *own == (op, why.step().0))
+    }
+
     /// The transfer's receipt. One transfer gets the reason for a decline.
     fn receipt(&self, transfer: &Transfer, record: &Record) -> Result<Receipt, Error> {
         let (payer, timestamp) = (transfer.payer(), record.timestamp);
         let Outcome::Refused { op, why } = &record.outcome else {
             return Ok(Receipt::new(payer, timestamp, Status::Committed));
         };
-        let (step, why) = why.step();
-        let status = match self.steps.iter().position(|own| *own == (*op, step)) {
+        let status = match self.own_op(*op, why) {
             Some(own) => transfer.blames().nth(own).ok_or(Error::Unintelligible)?.decline(why)?,
             None => Status::Declined { account: payer, reason: Reason::BatchDeclined },
         };

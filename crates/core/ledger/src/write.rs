@@ -8,8 +8,8 @@ mod lookup;
 use tally_types::{Op, Transaction};
 
 use crate::{
-    Adjustment, Amendment, Change, Hold, HoldEnding, HoldTerms, Invalid, Opening, PeriodClosing,
-    Transfer, TransferId, keys, memo::Memo, pointer::Pointer,
+    AccountId, Adjustment, Amendment, Change, Hold, HoldEnding, HoldTerms, Invalid, Opening,
+    PeriodClosing, Transfer, TransferId, keys, memo::Memo, pointer::Pointer,
 };
 
 /// What a transaction or a record stands for.
@@ -37,6 +37,11 @@ impl Write {
     pub fn of(key: &[u8], memo: &[u8]) -> Result<Self, Invalid> {
         let (account, id, _) =
             keys::parse_record(key).ok_or_else(|| Invalid::new("id", "does not name a record"))?;
+        Self::under(account, id, memo)
+    }
+
+    /// The same, given the parts of the key.
+    pub fn under(account: AccountId, id: TransferId, memo: &[u8]) -> Result<Self, Invalid> {
         Ok(match Memo::parse(memo)? {
             Memo::Transfer(memo) => Self::Transfer(Transfer::read(id, memo)?),
             Memo::Hold(memo) => Self::Hold(Hold::read(id, memo)?),

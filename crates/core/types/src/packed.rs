@@ -52,7 +52,7 @@ impl PackedReplies {
     pub const USUAL_BYTES: usize = 64;
 
     /// Whether such a response may be packed. Nothing on its way may need to look into it, so it must be
-    /// too small to be [shed](Reply::shed), and have no routes to learn or to hide from a tenant.
+    /// too small to be [shed](Reply::shed), and have no routes to learn.
     #[inline]
     pub fn takes(response: &Response) -> bool {
         let is_plain = match response {

@@ -2,7 +2,7 @@
 //!
 //! This is a reference monitor, so it runs in a gateway, and never in the tenant's own program. Most requests
 //! are passed on as they are, or refused. The rest use an index that tenants share. Their answers are those that
-//! the index would give if no other tenant had ever used it. Or they need outsiders' records, of which
+//! the index would give if no other tenant had ever used it. Or they have outsiders' legs, and
 //! the tenant gets [excerpts](tally_ledger::excerpt).
 
 pub(crate) mod census;
@@ -11,10 +11,8 @@ mod excerpts;
 mod namespaces;
 mod unique;
 
-use std::sync::Arc;
-
 use futures::{StreamExt, TryStreamExt, stream};
-use tally_ledger::{Access, MAX_ENTRIES, NameEntry, Posting, Tenant, actions, keys};
+use tally_ledger::{Access, MAX_ENTRIES, NameEntry, Namespaces, Posting, Tenant, actions, keys};
 use tally_types::{
     DataRequest, Denial, Failure, Head, Key, Position, Request, Response, Row, ScanKind, Scanned,
     Set, Span, Timestamp, Transaction, Value, Version, When,
@@ -33,7 +31,8 @@ const FORBIDDEN: Failure = Failure::Denied(Denial::Forbidden);
 /// How many rows of an index are read at a time, once the first few were not the tenant's.
 const INDEX_PAGE: u32 = 4096;
 
-/// Answers a tenant's `request` by way of a `cluster` that is not confined.
+/// Answers a tenant's `request` by way of a `cluster` that is not confined, unless it gives a name or a reference.
+/// The answer has yet to be [redacted](Tenant::redact).
 async fn call_for(
     tenant: Tenant,
     cluster: &impl Cluster,
@@ -44,12 +43,9 @@ async fn call_for(
     match (tenant.access(&request), request) {
         (Access::Direct, mut request) => {
             tenant.readdress(&mut request);
-            let mut response = cluster.call(request, via).await?;
-            tenant.redact(&mut response);
-            Ok(response)
+            cluster.call(request, via).await
         }
         (Access::Mediated, Request::Data(request)) => match request {
-            DataRequest::Commit(transaction) => agent.commit(transaction).await,
             DataRequest::Find(key) => agent.find(key).await,
             DataRequest::Read { ref key, .. } | DataRequest::History { ref key, .. }
                 if key.first() == Some(&keys::ALLOWANCE_PREFIX) =>
@@ -88,9 +84,10 @@ impl<C: Cluster> Agent<'_, C> {
     }
 
     /// Moves a commit's references into the tenant's namespace. A name
-    /// or a reference is taken if an unconfined caller has used it in the tenant's span.
-    async fn commit(&self, transaction: Arc<Transaction>) -> Result<Response, Failure> {
-        let (mut transaction, mut rivals) = (Arc::unwrap_or_clone(transaction), Vec::new());
+    /// or a reference is taken if an unconfined caller has used it in the tenant's span. One that was used outside is free
+    /// only while the `list` is current, since the span may grow.
+    async fn commit(&self, sent: &Transaction, list: &Namespaces) -> Result<Response, Failure> {
+        let (mut transaction, mut rivals) = (sent.clone(), Vec::new());
         for (place, op) in transaction.ops.iter_mut().enumerate() {
             if let Some([own, common]) = self.tenant.own_and_common(&op.key) {
                 op.key = own;
@@ -98,7 +95,13 @@ impl<C: Cluster> Agent<'_, C> {
             }
         }
         let clashes = |key: Key, head: Head| async move { self.sees(&key, &head).await };
-        unique::commit((self.cluster, self.via), transaction, rivals, clashes).await
+        unique::commit(
+            (self.cluster, self.via),
+            transaction,
+            (rivals, Some(list.unchanged())),
+            clashes,
+        )
+        .await
     }
 
     /// Looks a name or a reference up in the tenant's namespace, and then in that of unconfined callers,

@@ -83,10 +83,11 @@ impl<C: Runtime> Client<C> {
             };
             let request = spec.opening(id, self.namespace()).request(self.cluster.random() as u64);
             let response = self.call(request).await?;
-            // An unconfined caller will not find a tenant's name by looking again.
+            // Looking again shows an unconfined caller no tenant's name, and a token no account beyond its span.
             if let Some(owner) = spec.name.as_ref().and(Opening::namesake(&response))
-                && self.namespace().is_none()
-                && opening_terms(self, owner, When::Now).await?.namespace.is_some()
+                && (!self.reaches(owner)
+                    || self.namespace().is_none()
+                        && opening_terms(self, owner, When::Now).await?.namespace.is_some())
             {
                 return Err(Error::IdConflict(Difference::NameTaken(owner)));
             }

@@ -135,6 +135,13 @@ impl Session {
 
     #[inline]
     fn submit(&self, request: Request, via: Via, completion: Completion) {
+        let completion = match (self.enforced_tenant(), completion) {
+            (tenant @ Some(_), Completion::Call(done)) => {
+                Completion::Call(Box::new(move |result| done(redacted(tenant, result))))
+            }
+            // `call` redacts the rest, which count as untaken until then.
+            (_, completion) => completion,
+        };
         if self.must_check_history(&request) {
             return self.submit_in_history(request, via, completion);
         }
@@ -145,6 +152,12 @@ impl Session {
             return self.submit_after_gates(request, via, completion);
         }
         self.submit_at_once(request, via, completion);
+    }
+
+    /// The tenant whose confinement this session enforces, as a gateway's does.
+    #[inline]
+    fn enforced_tenant(&self) -> Option<Tenant> {
+        self.0.tenant.filter(|_| self.0.is_enforcing)
     }
 
     fn access(&self, request: &Request) -> Access {
@@ -198,10 +211,10 @@ impl Cluster for Session {
         request: Request,
         via: Via,
     ) -> impl Future<Output = Result<Response, Failure>> + Send + use<> {
-        let lost = lost(&request);
+        let (lost, tenant) = (lost(&request), self.enforced_tenant());
         let (sender, receiver) = oneshot::channel();
         self.submit(request, via, Completion::Wake(sender));
-        async move { receiver.await.map_or(Err(lost), |(result, _untaken)| result) }
+        async move { receiver.await.map_or(Err(lost), |(result, _untaken)| redacted(tenant, result)) }
     }
 
     /// The caller is woken once, by the last result.
@@ -264,6 +277,18 @@ impl Cluster for Session {
         };
         Some((self.0.lane.indexes(), self.0.deadline.unwrap_or_else(limit)))
     }
+}
+
+/// What a `tenant`, if there is one, is shown of a result.
+#[inline]
+fn redacted(
+    tenant: Option<Tenant>,
+    mut result: Result<Response, Failure>,
+) -> Result<Response, Failure> {
+    if let (Some(tenant), Ok(response)) = (tenant, &mut result) {
+        tenant.redact_records(response);
+    }
+    result
 }
 
 impl Detach for Session {

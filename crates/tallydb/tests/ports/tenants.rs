@@ -1,6 +1,7 @@
 //! Tokens that are confined to a span of accounts, and the role `monitor`.
 
 mod excerpts;
+mod own_payer;
 mod routes;
 mod sending_again;
 mod transactions;
@@ -236,6 +237,23 @@ async fn a_tenants_name_and_reference_bind_an_unconfined_token_in_its_span_for_g
     it.post(&it.admin, "transfers", payment("deposit", 1, 1000, "r")).ok();
     it.post(&it.admin, "accounts", json!({"id": 5, "name": "till"})).ok();
     it.lab.0.run("range verify --transactions").unwrap();
+}
+
+/// Bug 1224.
+#[test]
+fn a_token_with_a_shorter_span_cannot_give_what_its_tenants_wider_span_has() {
+    let it = Platform::start();
+    let short = it.token("app", "1000-1499");
+    it.post(&it.admin, "accounts", json!({"id": 1700, "name": "fees", "allow_negative": true}))
+        .ok();
+    it.post(&it.admin, "transfers", payment("far", 1700, 1, "far")).ok();
+    it.post(&it.apps[0], "accounts", json!({"id": 1701, "name": "own"})).ok();
+    for name in ["fees", "own"] {
+        it.post(&short, "accounts", json!({"name": name})).problem(409, "id_conflict");
+    }
+    let again = it.post(&short, "transfers", payment("near", 1000, 1001, "far"));
+    assert_eq!(again.expect(422)["reason"], "reference_taken");
+    it.post(&short, "accounts", json!({"name": "house"})).ok();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -116,6 +116,28 @@ fn a_name_that_was_just_taken_stops_an_opening_only_within_one_span() {
     }
 }
 
+/// Bug 1224. The first use of the wider token is a look-up, whose answer its client keeps.
+#[test]
+fn a_name_that_a_wider_token_has_found_is_taken_for_a_gateway_that_knows_only_the_shorter() {
+    let mut scene = scene();
+    let [short, wide] = [SPAN, "10-49"].map(|span| span.parse::<Tenant>().ok());
+    let opening = |name: &str, id, tenant: Option<Tenant>| {
+        let spec = AccountSpec::named(name.parse().unwrap());
+        spec.opening(AccountId(id), tenant.map(Tenant::namespace)).request(id)
+    };
+    let cluster = scene.client.runtime().clone();
+    let answer = scene.finish(async move {
+        let [one, other] = [(); 2].map(|()| Mediator::new(Vec::new));
+        one.call(None, &cluster, opening("fees", STRANGER + 1, None), Via::Route).await?;
+        one.call(short, &cluster, opening("till", BOB + 1, short), Via::Route).await?;
+        let key = tally_ledger::keys::name("fees", wide.map(Tenant::namespace));
+        let read = DataRequest::Read { key, when: tally_types::When::Now };
+        other.call(wide, &cluster, read.into(), Via::Route).await?;
+        one.call(short, &cluster, opening("fees", BOB + 2, short), Via::Route).await
+    });
+    assert_eq!(Opening::namesake(&answer.unwrap()), Some(AccountId(STRANGER + 1)));
+}
+
 /// Commits a tenant's request as format 10 did, which kept no list of spans.
 fn commit_unlisted(scene: &mut Scene, request: Request) {
     let Request::Data(DataRequest::Commit(sent)) = request else { panic!("{request:?}") };

@@ -72,7 +72,7 @@ impl Event {
     }
 
     /// The one account whose span of the feed has this event: the payer, or the account that was
-    /// opened or changed. A tenant's feed also has [excerpts](crate::excerpt), whose payers are outside its span.
+    /// opened or changed. A tenant's feed also has [excerpts](crate::excerpt), whose payers may be outside its span.
     pub fn account(&self) -> AccountId {
         match &self.kind {
             Kind::Opening(account) => account.id,

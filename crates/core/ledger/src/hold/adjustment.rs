@@ -168,7 +168,7 @@ impl Adjustment {
         keys::step(held.payer(), &id, Step::Adjustment)
     }
 
-    fn ops(&self) -> Vec<(Op, Blame)> {
+    pub(crate) fn ops(&self) -> Vec<(Op, Blame)> {
         let (before, new_terms) = (&self.before, self.new_terms());
         let (old, new) = (before.legs(), before.hold.with_amounts(&new_terms.amounts));
         let rises =

@@ -32,7 +32,7 @@ use crate::{
     AccountId, BusinessDate, Calendar, CaptureOptions, Difference, Error, Invalid, Leg, Reason,
     Receipt, Status, Tagged, Transfer, TransferId, check_metadata, check_new_date,
     keys::{self, Allowance, Step},
-    memo::{Adjusted, EndingMemo, Extras, Memo},
+    memo::{Adjusted, EndingMemo, Extras, Mark, Memo},
     metadata, pointer,
     receipt::Blame,
     retry,
@@ -366,6 +366,9 @@ impl HoldEnding {
         (extras.options.is_forced, extras.options.local_day) =
             (options.force, options.effective_day);
         extras.options.is_tallied = options.effective_at.is_some();
+        if extras.excerpt_mark.take() == Some(Mark::WholeCapture) {
+            extras.excerpt_payer = None;
+        }
         (!self.is_void()).then(|| {
             held.part(self.id().clone(), self.taken(), options.metadata.as_deref(), extras)
         })
@@ -405,7 +408,7 @@ impl HoldEnding {
 
     /// Its operations, which have the hold's deadline unless they are for its date. A stored decline names one by its number, so a
     /// new kind must go last.
-    fn ops(&self) -> Vec<(Op, Blame)> {
+    pub(crate) fn ops(&self) -> Vec<(Op, Blame)> {
         let (terms, held, is_forced) = (&self.terms, &self.hold().transfer, self.options.force);
         let (legs, debits, deadline) = (terms.legs(), held.debits().len(), terms.deadline());
         let blame = |leg: &Leg, if_over| Blame {

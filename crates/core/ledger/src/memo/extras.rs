@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tally_types::Timestamp;
 
+use super::Mark;
 use crate::{AccountId, Day, Leg, Reference, Tag, TransferId, TransferKey};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,7 +19,10 @@ pub(crate) struct Extras {
     pub hold: Option<(TransferId, Leg)>,
     /// The payer, if the transfer is an [excerpt](crate::excerpt).
     #[serde(skip)]
-    pub outside_payer: Option<AccountId>,
+    pub excerpt_payer: Option<AccountId>,
+    /// What else it says of the whole, if it is one.
+    #[serde(skip)]
+    pub excerpt_mark: Option<Mark>,
     /// Whether its date is a plain day that no calendar has placed yet. `effective_at` is then that day's start in UTC.
     #[serde(skip)]
     pub is_plain_day: bool,

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tally_types::{Value, wire};
 
-use super::{END_OF_METADATA, Extras, IS_SPECIAL, Options, malformed};
-use crate::{AccountId, Currency, Invalid, Leg, MAX_LEGS, leg::Legs};
+use super::{END_OF_METADATA, Extras, IS_SPECIAL, Options, Sweep, malformed};
+use crate::{AccountId, Currency, Invalid, Leg, MAX_LEGS, Tag, leg::Legs};
 
 const HAS_EXTRAS: u8 = 1;
 const HAS_OPTIONS: u8 = 2;
@@ -49,7 +49,22 @@ struct ExcerptMemo {
     legs: Vec<(AccountId, i64, String)>,
     metadata: String,
     extras: Extras,
-    options: Options,
+    tags: Vec<Tag>,
+    is_forced: bool,
+    is_tallied: bool,
+    /// Always `None`, since a sweep's legs are cut too.
+    sweep: Option<Sweep>,
+    /// A client of format 13 reads these as [`Options::two_sided`], of which it makes no use here.
+    marks: Vec<Mark>,
+}
+
+/// What an excerpt says of its whole, which its own legs cannot show.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Mark {
+    /// It is of the hold that a capture quotes, and has the payer and every leg that the capture moves.
+    WholeCapture,
+    /// It is of a sweep.
+    Sweep,
 }
 
 impl<'a> TransferMemo<'a> {
@@ -67,6 +82,12 @@ impl<'a> TransferMemo<'a> {
     #[inline]
     pub fn has_extras(self) -> bool {
         matches!(self.0.first(), Some(&(HAS_EXTRAS | HAS_OPTIONS)))
+    }
+
+    /// Whether it is an [excerpt](crate::excerpt).
+    #[inline]
+    pub fn is_excerpt(self) -> bool {
+        self.0.first() == Some(&IS_EXCERPT)
     }
 
     /// Whether its extras have [`Options`].
@@ -162,21 +183,26 @@ pub(crate) fn encode_excerpt<'a>(
     extras: Extras,
 ) -> Value {
     let legs = legs.map(|leg| (leg.account, leg.amount, leg.currency.to_string())).collect();
-    let (metadata, options) = (metadata.into(), extras.options.clone());
-    Value::new(&wire::encode(&(IS_EXCERPT, ExcerptMemo { payer, legs, metadata, extras, options })))
+    let Options { tags, is_forced, is_tallied, .. } = extras.options.clone();
+    let (metadata, sweep, marks) = (metadata.into(), None, Vec::from_iter(extras.excerpt_mark));
+    let memo =
+        ExcerptMemo { payer, legs, metadata, extras, tags, is_forced, is_tallied, sweep, marks };
+    Value::new(&wire::encode(&(IS_EXCERPT, memo)))
 }
 
 fn decode_excerpt(memo: &[u8]) -> Result<TransferParts<'static>, Invalid> {
-    let ExcerptMemo { payer, legs, metadata, extras, options } =
+    let ExcerptMemo { payer, legs, metadata, extras, tags, is_forced, is_tallied, sweep, marks } =
         wire::decode(memo).map_err(|_| malformed())?;
     let legs = legs.into_iter().map(|(account, amount, code)| {
         Ok(Leg { account, amount, currency: code.parse::<Currency>()? })
     });
     let legs = legs.collect::<Result<Legs, Invalid>>()?;
-    if legs.is_empty() || options.sweep.is_some() {
+    if legs.is_empty() || sweep.is_some() {
         return Err(malformed());
     }
-    let extras = Extras { outside_payer: Some(payer), options, ..extras }.into();
+    let options = Options { tags, is_forced, is_tallied, ..Options::default() };
+    let excerpt_mark = marks.first().copied();
+    let extras = Extras { excerpt_payer: Some(payer), excerpt_mark, options, ..extras }.into();
     Ok(TransferParts::Excerpt { legs, metadata, extras })
 }
 

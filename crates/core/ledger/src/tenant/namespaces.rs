@@ -45,6 +45,12 @@ impl Namespaces {
         self.spans.get(&tenant.first).is_some_and(|last| *last >= tenant.last)
     }
 
+    /// The same tenant, with all the accounts that the list gives it too.
+    pub fn widest(&self, tenant: Tenant) -> Tenant {
+        let listed = self.spans.get(&tenant.first);
+        Tenant { last: listed.map_or(tenant.last, |last| tenant.last.max(*last)), ..tenant }
+    }
+
     /// The compare-and-swap that adds these tenants.
     pub fn adding(&self, tenants: &[Tenant]) -> Request {
         let mut spans = self.spans.clone();

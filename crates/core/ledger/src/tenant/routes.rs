@@ -83,7 +83,7 @@ impl Tenant {
         }
     }
 
-    /// Takes others' keys out of the ranges that an answer describes.
+    /// Takes others' keys out of the ranges that an answer describes, and what is theirs out of its records.
     pub fn redact(self, response: &mut Response) {
         match response {
             Response::Routes(routes) => routes.iter_mut().for_each(|it| self.redact_route(it)),
@@ -94,7 +94,7 @@ impl Tenant {
                     load.iter_mut().for_each(|load| (load.middle, load.hottest) = (None, None));
                 }
             }
-            _ => {}
+            _ => self.redact_records(response),
         }
     }
 

@@ -100,14 +100,15 @@ impl Transfer {
     pub(crate) fn check_sent(&self) -> Result<(), Invalid> {
         self.fitness()?;
         let Some(extras) = &self.extras else { return Ok(()) };
-        // A memo has no `hold` and no plain day, and `fitness` refuses an `outside_payer`.
+        // A memo has no `hold` and no plain day, and `fitness` refuses an excerpt.
         let Extras {
             reference,
             reversal,
             effective_at,
             batch,
             hold: _,
-            outside_payer: _,
+            excerpt_payer: _,
+            excerpt_mark: _,
             is_plain_day: _,
             options,
         } = (**extras).clone();
@@ -227,9 +228,9 @@ pub fn wrong_unit(moment: Timestamp) -> Option<String> {
 }
 
 impl Transfer {
-    /// Whether it has only a tenant's own legs, because its payer is an outsider.
+    /// Whether it has only a tenant's own legs, and so lacks some.
     pub fn is_excerpt(&self) -> bool {
-        self.extras.as_ref().is_some_and(|extras| extras.outside_payer.is_some())
+        self.extras.as_ref().is_some_and(|extras| extras.excerpt_payer.is_some())
     }
 
     /// Checks that it is no excerpt, whose legs nothing has checked.

@@ -35,7 +35,7 @@ impl Transfer {
                 two_sided.push(leg.account);
             }
         }
-        if original.legs().len() == 2 && self.legs().len() == 2 {
+        if original.legs().len() == 2 && !original.is_excerpt() && self.legs().len() == 2 {
             allowances.truncate(1);
         }
         let extras = self.extras.get_or_insert_default();

@@ -13,7 +13,7 @@ use crate::{
     AccountId, Change, Currency, Invalid, Leg, Reason, Receipt, State, Status, Transfer,
     TransferId,
     keys::{self, Step},
-    memo::{Memo, Sweep},
+    memo::{Extras, Mark, Memo, Sweep},
     row_value,
 };
 
@@ -52,7 +52,8 @@ impl Transfer {
 
     /// Whether it is a sweep. Once one has committed, its legs are what it moved.
     pub fn is_sweep(&self) -> bool {
-        self.sweep().is_some()
+        let is_marked = |extras: &Extras| extras.excerpt_mark == Some(Mark::Sweep);
+        self.sweep().is_some() || self.extras.as_deref().is_some_and(is_marked)
     }
 
     pub(crate) fn sweep(&self) -> Option<Sweep> {

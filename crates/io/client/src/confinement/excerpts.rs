@@ -8,7 +8,7 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use tally_ledger::{backfill::OldCapture, excerpt, keys};
 use tally_types::{
-    Committed, CommittedBody, DataRequest, Failure, Follow, Head, Key, Outcome, Position, Record,
+    Committed, CommittedBody, DataRequest, Failure, Follow, Key, Outcome, Position, Record,
     Request, Response, ScanKind, Scanned, Set, Span, Timestamp, Value, Version, testhooks::reached,
 };
 
@@ -67,29 +67,31 @@ impl<C: Cluster> Agent<'_, C> {
         Ok(Response::Record(found))
     }
 
-    /// Reads the terms of an outsider's `hold`, or the list of its captures.
+    /// Reads the terms of a `hold`, or the list of its captures.
     pub(super) async fn read_of_hold(
         &self,
         hold: Key,
         read: DataRequest,
     ) -> Result<Response, Failure> {
-        let memo = self.commit_at(&hold).await?.ok_or(FORBIDDEN)?.memo;
-        self.tenant.excerpt(&hold, &memo).ok_or(FORBIDDEN)?;
-        let cut = |head: &mut Head| {
-            // The count of captures has no value.
-            if let Some(row) = head.row.as_mut().filter(|row| !row.value.is_empty()) {
+        if self.tenant.may_share(&hold) {
+            self.excerpt(&hold).await?.ok_or(FORBIDDEN)?;
+        }
+        let mut response = self.call(read).await?;
+        let mut rows = match &mut response {
+            Response::Row { head, .. } => Vec::from_iter(&mut head.row),
+            Response::History { versions, .. } => {
+                versions.iter_mut().flat_map(|version| &mut version.head.row).collect()
+            }
+            _ => return Err(Failure::Unavailable),
+        };
+        // The count of captures has no value.
+        rows.retain(|row| !row.value.is_empty());
+        if !rows.is_empty() {
+            let memo = self.commit_at(&hold).await?.ok_or(FORBIDDEN)?.memo;
+            for row in rows {
                 row.value =
                     self.tenant.excerpt_of_terms(&hold, &memo, &row.value).ok_or(FORBIDDEN)?;
             }
-            Ok::<_, Failure>(())
-        };
-        let mut response = self.call(read).await?;
-        match &mut response {
-            Response::Row { head, .. } => cut(head)?,
-            Response::History { versions, .. } => {
-                versions.iter_mut().try_for_each(|version| cut(&mut version.head))?
-            }
-            _ => return Err(Failure::Unavailable),
         }
         Ok(response)
     }

@@ -3,6 +3,9 @@
 //! A tenant is put on the list before it gives a name or a reference. An unconfined caller's commit checks the rows of the
 //! tenants that a gateway's copy of the list has, and also that the list is unchanged. So the copy needs no other upkeep.
 //!
+//! A tenant's tokens may have different spans while it is widened. Each is bound by the names and references of the widest
+//! on the list, and has its own span put there before it is told of an unconfined caller's.
+//!
 //! Unless the [`Census`] shows that the list has the whole of each span that could matter, the commit first scans for its text.
 
 use std::{
@@ -15,14 +18,14 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tally_ledger::{Access, Census, Clash, CommitIds, Given, Namespaces, Tenant};
+use tally_ledger::{Access, Census, Clash, CommitIds, Given, Namespaces, Tenant, keys};
 use tally_types::{
-    DataRequest, Failure, Map, Request, Response, Transaction, When, testhooks::reached,
+    DataRequest, Failure, Fenced, Map, Request, Response, Transaction, When, testhooks::reached,
 };
 use tokio::sync::Semaphore;
 
 use super::{
-    FORBIDDEN, LOOKUP_WINDOW, call_for,
+    Agent, FORBIDDEN, LOOKUP_WINDOW, call_for,
     census::{self, CensusCopy},
     commits,
     unique::{self, Rival},
@@ -78,15 +81,10 @@ impl Mediator {
             return commits::commit((cluster, via), tenant.is_some(), &ids, sent).await;
         }
         match (tenant, Access::of_unconfined(&request), request) {
-            (Some(tenant), access, request) => {
-                let is_giving = access != Access::Direct;
-                if is_giving
-                    && tenant.access(&request) != Access::Forbidden
-                    && let Err(failure) = self.list_with(&[tenant], (cluster, via)).await
-                {
-                    notes::excuse_retry(failure, &request, (cluster, via)).await?;
-                }
-                call_for(tenant, cluster, request, via).await
+            (Some(tenant), _, request) => {
+                let mut response = self.call_of(tenant, request, (cluster, via)).await?;
+                tenant.redact(&mut response);
+                Ok(response)
             }
             (None, Access::Direct, request) => cluster.call(request, via).await,
             (None, Access::Mediated, Request::Data(DataRequest::Commit(transaction))) => {
@@ -100,6 +98,60 @@ impl Mediator {
                 }
             }
             (None, ..) => Err(FORBIDDEN),
+        }
+    }
+
+    async fn call_of(
+        &self,
+        tenant: Tenant,
+        request: Request,
+        way @ (cluster, via): (&impl Cluster, Via),
+    ) -> Result<Response, Failure> {
+        let access = tenant.access(&request);
+        if access != Access::Forbidden && Access::of_unconfined(&request) != Access::Direct {
+            let mut spans = (self.holders)();
+            spans.retain(|it| it.namespace() == tenant.namespace());
+            spans.push(tenant);
+            if let Err(failure) = self.list_with(&spans, way).await {
+                notes::excuse_retry(failure, &request, way).await?;
+            }
+        }
+        match request {
+            Request::Data(DataRequest::Commit(sent)) if access == Access::Mediated => {
+                let (list, call) = (self.copy.lock().clone(), &OneCall::new(cluster));
+                let sent = &*sent;
+                let commit = |list: Arc<Namespaces>| async move {
+                    Agent { tenant: list.widest(tenant), cluster: call, via }
+                        .commit(sent, &list)
+                        .await
+                };
+                self.commit_by(list, sent, (call, via), commit).await.map_err(|it| call.failure(it))
+            }
+            Request::Data(DataRequest::Read { ref key, .. }) if keys::is_unique(key) => {
+                self.look_up(tenant, request, way).await
+            }
+            request => call_for(tenant, cluster, request, via).await,
+        }
+    }
+
+    /// Looks up a tenant's name or reference. What it finds is kept for good, so a token with a shorter span must
+    /// no longer be able to give the same text.
+    async fn look_up(
+        &self,
+        tenant: Tenant,
+        request: Request,
+        way @ (cluster, via): (&impl Cluster, Via),
+    ) -> Result<Response, Failure> {
+        let is_listed = self.copy.lock().has(tenant);
+        let found = call_for(tenant, cluster, request.clone(), via).await?;
+        if is_listed || matches!(&found, Response::Row { head, .. } if head.row.is_none()) {
+            return Ok(found);
+        }
+        match self.list_with(&[tenant], way).await {
+            Ok(_) => call_for(tenant, cluster, request, via).await,
+            // Nothing is ever given in these books again.
+            Err(Failure::Fenced(Fenced { sealed_at: Some(_) })) => Ok(found),
+            Err(failure) => Err(failure),
         }
     }
 
@@ -189,19 +241,23 @@ impl Mediator {
         way: (&impl Cluster, Via),
     ) -> Result<Response, Failure> {
         let (list, call) = (self.list_with_holders(way).await?, OneCall::new(way.0));
-        self.commit_by(list, census, sent, (&call, way.1)).await.map_err(|it| call.failure(it))
+        let way = (&call, way.1);
+        let commit = |list: Arc<Namespaces>| async move {
+            self.commit_once((&list, census), sent, way).await
+        };
+        self.commit_by(list, sent, way, commit).await.map_err(|it| call.failure(it))
     }
 
     /// Bets that the `list` is current.
-    async fn commit_by(
+    async fn commit_by<F: Future<Output = Result<Response, Failure>>>(
         &self,
         mut list: Arc<Namespaces>,
-        census: &Census,
         sent: &Transaction,
         way: (&impl Cluster, Via),
+        commit: impl Fn(Arc<Namespaces>) -> F,
     ) -> Result<Response, Failure> {
         for _ in 0..MAX_TRIES {
-            let result = self.commit_once((&list, census), sent, way).await;
+            let result = commit(list.clone()).await;
             if !matches!(result, Ok(Response::Conflict) | Err(Failure::Invalid(_))) {
                 return result;
             }
@@ -282,7 +338,7 @@ impl Mediator {
                 }
             }
         };
-        unique::commit(way, transaction, rivals, clashes).await
+        unique::commit(way, transaction, (rivals, None), clashes).await
     }
 
     /// Looks for a name or a reference in the namespaces whose spans the list may lack.

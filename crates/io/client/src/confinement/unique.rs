@@ -35,18 +35,20 @@ impl Rival {
     }
 }
 
-/// Commits a transaction, or has it refused by a rival that `clashes` with it.
+/// Commits a transaction, or has it refused by a rival that `clashes` with it. It passes over any other rival
+/// only on the `proviso`, if there is one.
 pub(super) async fn commit<F: Future<Output = Result<bool, Failure>>>(
     (cluster, via): (&impl Cluster, Via),
     mut transaction: Transaction,
-    mut rivals: Vec<Rival>,
+    (mut rivals, mut proviso): (Vec<Rival>, Option<Op>),
     clashes: impl Fn(Key, Head) -> F,
 ) -> Result<Response, Failure> {
     let cluster = OneCall::new(cluster);
     let fail = |failure| cluster.failure(failure);
+    let mut provided = Vec::new();
     loop {
-        let bet =
-            DataRequest::Commit(Arc::new(guarded(&transaction, rivals.iter().map(Rival::guard))));
+        let guards = rivals.iter().map(Rival::guard).chain(provided.iter().cloned());
+        let bet = DataRequest::Commit(Arc::new(guarded(&transaction, guards)));
         let response = cluster.call(bet.into(), via).await.map_err(fail)?;
         // A sequence is stopped for reasons of its own too, which its sender finds out.
         let is_stopped = transaction.first_lead().is_some() && response != Response::Conflict;
@@ -65,10 +67,12 @@ pub(super) async fn commit<F: Future<Output = Result<bool, Failure>>>(
             } else if clashes(rival.key.clone(), head).await.map_err(fail)? {
                 reached("a name or a reference was taken in another namespace");
                 transaction.ops[rival.place].key = rival.key;
+            } else {
+                provided.extend(proviso.take());
             }
         }
         if rivals.len() == count {
-            return own_conflict(&transaction).map_err(fail);
+            return own_conflict(&guarded(&transaction, provided)).map_err(fail);
         }
     }
 }
@@ -128,10 +132,12 @@ mod tests {
             let script =
                 Script(vec![Ok(lost), Ok(Response::Row { at: Timestamp(2), head }), last].into());
             let rivals = vec![Rival { place: 0, key: Key::concat(&[b"rival"]) }];
-            let made =
-                commit((&script, Via::Route), Transaction::clone(&sent), rivals, |_, _| async {
-                    Ok(false)
-                });
+            let made = commit(
+                (&script, Via::Route),
+                Transaction::clone(&sent),
+                (rivals, None),
+                |_, _| async { Ok(false) },
+            );
             assert_eq!(block_on(made), wanted);
         }
     }

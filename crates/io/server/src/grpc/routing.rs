@@ -100,11 +100,10 @@ impl routing_server::Routing for Routing {
         });
         let replies = replies.map(move |mut sent| {
             if let Some(tenant) = tenant {
-                // No packed reply has anything to hide.
-                sent.message
-                    .others
-                    .iter_mut()
-                    .for_each(|reply| tenant.redact_reply(&mut reply.result));
+                // Replies that cannot be read cannot be redacted, so they are lost.
+                let mut all = std::mem::take(&mut sent.message).unpack().unwrap_or_default();
+                all.iter_mut().for_each(|reply| tenant.redact_reply(&mut reply.result));
+                sent.message = all.into();
             }
             Batch { payload: sent.message.encode_as_list().into() }
         });

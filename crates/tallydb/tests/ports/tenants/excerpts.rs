@@ -48,11 +48,12 @@ impl Platform {
 }
 
 /// Takes the outsiders' legs out of an unconfined token's answer.
-fn hidden(value: &mut Value) {
+pub(super) fn hidden(value: &mut Value) {
     match value {
         Value::Array(items) => {
             items.retain(|it| {
-                it["amount"].is_null() || !["1", "2"].iter().any(|id| it["account"] == *id)
+                it["amount"].is_null()
+                    || !["1", "2", "2000", "2001"].iter().any(|id| it["account"] == *id)
             });
             items.iter_mut().for_each(hidden);
         }
@@ -62,7 +63,7 @@ fn hidden(value: &mut Value) {
 }
 
 /// Leaves out the moment of the read, and empty lists, as the feed does.
-fn plain(value: &Value) -> Value {
+pub(super) fn plain(value: &Value) -> Value {
     match value {
         Value::Array(items) => items.iter().map(plain).collect(),
         Value::Object(fields) => {
@@ -180,7 +181,7 @@ async fn a_routing_tenant_reads_excerpts_on_many_pages_and_nobody_can_store_one(
     assert_eq!(fed, ids);
 }
 
-fn legs(amounts: &[(u64, i64)]) -> Value {
+pub(super) fn legs(amounts: &[(u64, i64)]) -> Value {
     amounts.iter().map(|(account, amount)| json!({"account": account, "amount": amount})).collect()
 }
 
