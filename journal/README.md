@@ -37,6 +37,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [sealed-export.md](sealed-export.md): an export is one whole, and goes once into an empty cluster
 - [one-migration.md](one-migration.md): one scan of old books, behind one gate
 - [cursors.md](cursors.md): a cursor carries its history
+- [connectors.md](connectors.md): the collation that `postgres_fdw` is told, and how a library tells an older node
 - [import.md](import.md): replaying a feed without using up an id
 - [one-id-for-each-account.md](one-id-for-each-account.md): pointers that take an id under every debited account, and their backfill
 - [histories.md](histories.md): gaps, and cursors that name their cluster, so that no reader mixes two histories

@@ -26,6 +26,9 @@ use crate::{
 };
 
 const SCHEMA: &str = "pg_catalog";
+/// The collation `"C"`, which sorts by code point. Told less, `postgres_fdw` would take sorted rows
+/// to be in the order of its own database, and lose some as it merges them.
+const C_COLLATION: i32 = 950;
 
 pub async fn register(context: &SessionContext) -> Result<()> {
     setup_pg_catalog(context, DATABASE, EmptyContextProvider).map_err(|error| *error)?;
@@ -96,6 +99,11 @@ fn correct(
             ("relacl", lit(ScalarValue::Utf8(None))),
         ],
         "pg_attribute" => attribute_corrections()?,
+        "pg_collation" => {
+            let only_c = context.read_table(table)?.filter(col("oid").eq(lit(C_COLLATION)))?;
+            return Ok(only_c.into_view());
+        }
+        "pg_database" => vec![("datcollate", lit("C"))],
         _ => return Ok(table),
     };
     let mut view = context.read_table(table)?;
@@ -127,11 +135,12 @@ fn attribute_corrections() -> Result<Vec<(&'static str, Expr)>> {
     let is_numeric = col("atttypid").eq(lit(Type::NUMERIC.oid() as i32));
     // The library calls `ranges.replicas`, the only array, text.
     let is_text = col("atttypid").eq(lit(Type::TEXT.oid() as i32));
-    let is_array = col("attname").eq(lit("replicas")).and(is_text);
+    let is_array = col("attname").eq(lit("replicas")).and(is_text.clone());
     [
         set("atttypmod", &is_numeric, dialect::numeric_modifier(20, 0)),
         set("attndims", &is_array, 1),
         set("atttypid", &is_array, Type::INT8_ARRAY.oid() as i32),
+        set("attcollation", &is_text, C_COLLATION),
     ]
     .into_iter()
     .collect()

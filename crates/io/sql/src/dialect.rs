@@ -17,6 +17,7 @@ mod bind;
 mod cast;
 pub mod catalog;
 mod clauses;
+mod foreign;
 mod function;
 mod interval;
 mod json;
@@ -27,6 +28,7 @@ mod output;
 pub mod parameter;
 mod per_row;
 mod rewrite;
+mod spelling;
 mod sum;
 mod template;
 mod text;
@@ -38,6 +40,7 @@ use datafusion::common::DataFusionError;
 
 pub use self::{
     bind::bind,
+    foreign::as_foreign,
     function::{localize, register, unwrapped},
     json::JSONB_VERSION,
     misread::check_tokens,

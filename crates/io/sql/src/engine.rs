@@ -23,7 +23,7 @@ use crate::{
     catalog,
     dialect::{self, Zone},
     optimizer,
-    session::Snapshot,
+    session::{Facts, Snapshot},
     size, spill, statement, tables,
 };
 
@@ -99,12 +99,16 @@ impl Engine {
     }
 
     /// Settles a plan's types and pushes its filters down.
-    pub fn optimize(&self, plan: &Plan, zone: Option<&Zone>) -> Result<Plan> {
+    pub fn optimize(&self, plan: &Plan, zone: Option<&Zone>, facts: &Facts) -> Result<Plan> {
         let (state, mut logical) = (self.state(plan.is_of_catalog), plan.logical.clone());
         if !plan.is_of_catalog {
             (logical, _) = dialect::bind(logical)?;
             if let Some(zone) = zone {
                 logical = dialect::localize(logical, zone)?;
+            }
+            // `postgres_fdw` sets this search path, on which PostgreSQL would find none of the tables.
+            if facts.schema == Some("pg_catalog") {
+                logical = dialect::as_foreign(logical)?;
             }
             logical = optimizer::share(logical, &state)?;
         }

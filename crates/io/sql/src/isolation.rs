@@ -1,6 +1,13 @@
 //! PostgreSQL's isolation levels. Nothing is written, so a level decides only how long a snapshot lasts.
 
-use datafusion::sql::sqlparser::ast::{TransactionIsolationLevel, TransactionMode};
+use std::borrow::Cow;
+
+use datafusion::sql::sqlparser::{
+    ast::{TransactionIsolationLevel, TransactionMode},
+    dialect::PostgreSqlDialect,
+    keywords::Keyword,
+    tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer},
+};
 
 use crate::error::{Error, Result};
 
@@ -54,5 +61,63 @@ impl Isolation {
     /// Whether all of a transaction's statements see one snapshot. Otherwise each takes its own.
     pub fn keeps_snapshot(self) -> bool {
         matches!(self, Self::RepeatableRead | Self::Serializable)
+    }
+}
+
+/// The parser does not know the modes `DEFERRABLE` and `NOT DEFERRABLE`. They make no difference
+/// here, so each becomes `READ ONLY`, which makes none either.
+pub fn without_deferrable(text: &str) -> Cow<'_, str> {
+    if !text.to_ascii_lowercase().contains("deferrable") {
+        return text.into();
+    }
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location();
+    let mut tokens = tokens.unwrap_or_default();
+    tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
+    let statements = tokens.split(|it| it.token == Token::SemiColon);
+    let mut modes = statements.flat_map(deferrable_modes).peekable();
+    let (mut changed, mut place) = (String::new(), Location::new(1, 1));
+    for letter in text.chars() {
+        modes.next_if(|it| it.end <= place);
+        match modes.peek() {
+            Some(mode) if mode.start == place => changed.push_str("READ ONLY"),
+            Some(mode) if mode.start < place => {}
+            _ => changed.push(letter),
+        }
+        place = match letter {
+            '\n' => Location::new(place.line + 1, 1),
+            _ => Location::new(place.line, place.column + 1),
+        };
+    }
+    changed.into()
+}
+
+fn deferrable_modes(statement: &[TokenWithSpan]) -> Vec<Span> {
+    use Keyword::{BEGIN, CHARACTERISTICS, DEFERRABLE, NOT, SESSION, SET, START, TRANSACTION};
+    let keyword = |it: &TokenWithSpan| match &it.token {
+        Token::Word(word) => word.keyword,
+        _ => Keyword::NoKeyword,
+    };
+    let words = Vec::from_iter(statement.iter().map(keyword));
+    let ([BEGIN | START, ..] | [SET, TRANSACTION, ..] | [SET, SESSION, CHARACTERISTICS, ..]) =
+        words[..]
+    else {
+        return Vec::new();
+    };
+    let span = |last: usize| {
+        let first = if words[last - 1] == NOT { last - 1 } else { last };
+        Span::new(statement[first].span.start, statement[last].span.end)
+    };
+    (1..words.len()).filter(|it| words[*it] == DEFERRABLE).map(span).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn deferrable_is_replaced_only_among_a_transactions_modes() {
+        let given = "SELECT 'é' deferrable;\nBEGIN NOT\n DEFERRABLE,deferrable; SET a = deferrable";
+        let wanted = "SELECT 'é' deferrable;\nBEGIN READ ONLY,READ ONLY; SET a = deferrable";
+        assert_eq!(without_deferrable(given), wanted);
     }
 }

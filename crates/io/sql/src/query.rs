@@ -139,7 +139,7 @@ impl Prepared {
     pub fn unbound(&self, engine: &Engine) -> Result<Work> {
         let mut work = self.work.clone();
         if let Work::Query(plan, _) = &mut work
-            && let Ok(optimized) = engine.optimize(plan, None)
+            && let Ok(optimized) = engine.optimize(plan, None, &Facts::default())
         {
             **plan = optimized;
         }
@@ -174,7 +174,7 @@ impl Prepared {
             plan.logical = plan.logical.clone().with_param_values(values)?;
         }
         plan.logical = catalog::tell(plan.logical.clone(), facts)?;
-        **plan = engine.optimize(plan, zone)?;
+        **plan = engine.optimize(plan, zone, facts)?;
         if let Some(types) = column_types(&work) {
             agree(self.described.get(), &types)?;
             *self.last_bound.lock() = Some(types);

@@ -18,7 +18,7 @@ use crate::{
     dialect::{self, folded},
     engine::Engine,
     error::{Error, Result},
-    isolation::{DEFAULT_ISOLATION, ISOLATION, Isolation},
+    isolation::{self, DEFAULT_ISOLATION, ISOLATION, Isolation},
     size, tables,
 };
 
@@ -96,6 +96,7 @@ pub fn parse(engine: &Engine, text: &str) -> Result<Vec<Statement>> {
         return Err(Error::Limit("the statement is longer than 1 MiB"));
     }
     let text = &*dialect::catalog::substitute(text);
+    let text = &*isolation::without_deferrable(text);
     // What has no tokens has no tree either, and the parser says why.
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize().unwrap_or_default();
     dialect::check_tokens(&tokens)?;

@@ -213,6 +213,10 @@ SELECT string_agg(s, ';' ORDER BY k DESC) FROM samples
 !VARCHAR(2) => SELECT 'abc'::varchar(2)
 SELECT 'a' < 'B' COLLATE "C", s > 'b' COLLATE "C" FROM samples ORDER BY k
 !COLLATE => SELECT 'a' < 'B' COLLATE "POSIX"
+!COLLATE within => SELECT lower('É' COLLATE "C")
+!COLLATE within => SELECT 'É' ILIKE 'é' COLLATE "C"
+SELECT s ~~ 'a%', s !~~ '_b%', s ~~* 'A%', s !~~* '%B', "substring"(s, 2), "substring"(s, 2, 1), "position"(s, 'b') FROM samples ORDER BY k
+!without parentheses => SELECT 'ab' ~~ 'a' || '%'
 
 -- Last, since it changes PostgreSQL's session
 

@@ -30,7 +30,6 @@ use super::{
 /// The tables of things that TallyDB has none of. The library's `pg_proc` has PostgreSQL's functions, most of which we refuse.
 pub const EMPTY_TABLES: &[&str] = &[
     "pg_attrdef",
-    "pg_collation",
     "pg_constraint",
     "pg_description",
     "pg_enum",
@@ -218,6 +217,11 @@ impl VisitorMut for Rewriter {
         ControlFlow::Continue(())
     }
 
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
+        name_calls(select);
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
         prune(select);
         ControlFlow::Continue(())
@@ -240,12 +244,32 @@ impl VisitorMut for Rewriter {
     }
 }
 
+/// Names `count(*)` as PostgreSQL would: `count`.
+fn name_calls(select: &mut Select) {
+    for (position, item) in select.projection.iter_mut().enumerate() {
+        if let SelectItem::UnnamedExpr(expr @ Expr::Function(_)) = item
+            && let Ok(name) = title(expr)
+        {
+            let alias = Ident::with_quote('"', format!("{name}{HIDDEN}{position}"));
+            *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
+        }
+    }
+}
+
 fn truth(value: bool) -> Expr {
     Expr::value(Value::Boolean(value))
 }
 
 fn is_pruned(query: &Query) -> bool {
     matches!(&*query.body, SetExpr::Select(it) if it.from.is_empty() && it.selection == Some(truth(false)))
+}
+
+/// Tools look a column's collation up by a correlated subquery, which DataFusion cannot plan.
+fn reads_collations(query: &Query) -> bool {
+    let from = query.body.as_select().map_or(&[][..], |it| &it.from);
+    from.iter().any(|it| {
+        matches!(&it.relation, TableFactor::Table { name, .. } if last_part(name) == "pg_collation")
+    })
 }
 
 fn is_empty(table: &TableFactor) -> bool {
@@ -368,7 +392,9 @@ fn translate(expression: &mut Expr) -> Result<()> {
                     instantiate(body, expressions(&mut list.args)?.first().map(|it| &**it))?;
             }
         }
-        Expr::Subquery(query) if is_pruned(query) => *expression = Expr::value(Value::Null),
+        Expr::Subquery(query) if is_pruned(query) || reads_collations(query) => {
+            *expression = Expr::value(Value::Null);
+        }
         // Its conditions may be ones that DataFusion cannot plan.
         Expr::Case { conditions, else_result, .. } => {
             let mut results = conditions.iter().map(|it| &it.result).chain(else_result.as_deref());

@@ -23,7 +23,9 @@ use datafusion::{
 };
 
 use super::{
-    cast, interval, json, number, text, time, unsupported,
+    cast,
+    foreign::Edit,
+    interval, json, number, text, time, unsupported,
     value::{self, ELAPSED, Type, VARIABLE_NUMERIC, Value},
     zone::Zone,
 };
@@ -232,6 +234,10 @@ pub fn convert(expression: Expr, target: DataType) -> Expr {
     Function::new("convert", State::Conversion(target)).call(vec![expression])
 }
 
+pub fn edit(name: &str, edit: Edit) -> ScalarUDF {
+    Function::new(name, State::Edit(edit))
+}
+
 /// A condition without the conversion that hides it from DataFusion, if it has one.
 pub fn unwrapped(condition: &Expr) -> &Expr {
     if let Expr::ScalarFunction(call) = condition
@@ -264,6 +270,7 @@ enum State {
     Unresolved,
     Resolved(usize, DataType),
     Conversion(DataType),
+    Edit(Edit),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -286,6 +293,7 @@ impl Function {
             let target = match &self.state {
                 State::Resolved(index, _) => Some(OVERLOADS[*index].parameters[position]),
                 State::Conversion(target) => Type::of(target),
+                State::Edit(_) => Some(Type::Text),
                 State::Unresolved => None,
             };
             // A subquery can be planned with another type for an outer column than it comes to
@@ -305,6 +313,7 @@ impl Function {
                 let result = Type::of(result).expect("an overload's result has one of our types");
                 zone.call(&OVERLOADS[*index], arguments, result)
             }
+            (State::Edit(edit), _) => Ok(Some(edit.apply(arguments[0].text()).into())),
             _ => Ok(arguments.pop()),
         }
     }
@@ -335,6 +344,7 @@ impl ScalarUDFImpl for Function {
     fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
         let result = match &self.state {
             State::Resolved(_, result) | State::Conversion(result) => result.clone(),
+            State::Edit(_) => Type::Text.stored(),
             State::Unresolved => {
                 let arguments = call.arg_fields.iter().zip(call.scalar_arguments);
                 let arguments = arguments.map(|(field, literal)| Argument {

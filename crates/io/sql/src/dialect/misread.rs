@@ -18,7 +18,11 @@ use datafusion::{
     },
 };
 
-use super::{folded, names::column_name, unsupported};
+use super::{
+    folded,
+    names::{HIDDEN, column_name, title},
+    unsupported,
+};
 
 const MAX_NAME_BYTES: usize = 63;
 
@@ -27,6 +31,9 @@ const MAX_NAME_BYTES: usize = 63;
 pub fn check_tokens(tokens: &[Token]) -> Result<()> {
     check_numbers(tokens)?;
     check_long_names(tokens)?;
+    if tokens.iter().any(|it| matches!(it, Token::Word(word) if word.value.contains(HIDDEN))) {
+        return Err(unsupported("a name with the character U+001F"));
+    }
     let is = |token: &Token, wanted| matches!(token, Token::Word(it) if it.keyword == wanted);
     // For each open bracket, whether it is that of a `trim` of one side.
     let (mut open, mut last) = (Vec::new(), [&Token::EOF; 2]);
@@ -103,6 +110,24 @@ pub fn check_operands(expression: &Expr) -> Result<()> {
     let mut operands = [first].into_iter().chain(second);
     if operands.any(|it| matches!(**it, Expr::Exists { negated: true, .. })) {
         return Err(unsupported("NOT EXISTS as an operand, without parentheses,"));
+    }
+    Ok(())
+}
+
+/// `COLLATE "C"` is dropped, but it would leave only ASCII letters with a case.
+pub fn check_collation(expression: &Expr) -> Result<()> {
+    use BinaryOperator::{PGILikeMatch, PGNotILikeMatch};
+    let changes_case = match expression {
+        Expr::ILike { .. } | Expr::BinaryOp { op: PGILikeMatch | PGNotILikeMatch, .. } => true,
+        Expr::Function(_) => matches!(&*title(expression)?, "lower" | "upper"),
+        _ => false,
+    };
+    let find_collation = |part: &Expr| match part {
+        Expr::Collate { .. } => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    if changes_case && ast::visit_expressions(expression, find_collation).is_break() {
+        return Err(unsupported("COLLATE within lower, upper or ILIKE"));
     }
     Ok(())
 }

@@ -37,7 +37,7 @@ pub fn describe(columns: &[Field], format: &Format) -> PgWireResult<Vec<FieldInf
             _ if column.data_type().is_null() => Type::Text.on_the_wire(),
             _ => field_into_pg_type(&column.clone().into())?,
         };
-        let name = title(column.name()).into();
+        let name = column_title(column.name()).into();
         let field = FieldInfo::new(name, None, None, kind, format.format_for(index));
         Ok(match *column.data_type() {
             // Told less, DuckDB would round to a double.
@@ -53,20 +53,6 @@ pub fn describe(columns: &[Field], format: &Format) -> PgWireResult<Vec<FieldInf
 /// PostgreSQL's `typmod` for `numeric(precision, scale)`.
 pub fn numeric_modifier(precision: i32, scale: i32) -> i32 {
     (precision << 16 | scale) + 4
-}
-
-/// Names `sum(accounts.balance)` as Postgres would: `sum`.
-fn title(name: &str) -> &str {
-    let name = column_title(name);
-    let is_word = |word: &str| word.bytes().all(|it| it.is_ascii_lowercase() || it == b'_');
-    match name.strip_suffix(')').and_then(|call| call.split_once('(')) {
-        Some((function, rest))
-            if !function.is_empty() && is_word(function) && !rest.contains(") ") =>
-        {
-            function
-        }
-        _ => name,
-    }
 }
 
 /// Replaces the columns that `arrow-pg` would write otherwise with their text or their bytes.
@@ -86,6 +72,10 @@ pub fn encode_columns(
 
 /// PostgreSQL's text never has a NUL, and psql ends a value at one. It would show the id `a\0x` as `a`,
 /// which may be another transfer's. So a NUL is sent as the replacement character.
+pub fn as_sent(text: &str) -> String {
+    text.replace('\0', "\u{FFFD}")
+}
+
 fn without_nul(column: ArrayRef) -> Result<ArrayRef> {
     if !column.data_type().is_string() {
         return Ok(column);
@@ -95,7 +85,7 @@ fn without_nul(column: ArrayRef) -> Result<ArrayRef> {
     if !texts.iter().flatten().any(|text| text.contains('\0')) {
         return Ok(column);
     }
-    let texts = texts.iter().map(|text| text.map(|it| it.replace('\0', "\u{FFFD}")));
+    let texts = texts.iter().map(|text| text.map(as_sent));
     Ok(Arc::new(LargeStringArray::from_iter(texts)))
 }
 

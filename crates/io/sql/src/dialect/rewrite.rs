@@ -22,7 +22,7 @@ use super::{
     function::{self, PREFIX},
     misread,
     names::{column_name, hide_shadowing_aliases, name_columns},
-    unsupported,
+    spelling, unsupported,
     value::Type,
 };
 
@@ -106,6 +106,8 @@ impl VisitorMut for Rewriter {
             *expression = number(digits);
         }
         flow(misread::check_operands(expression))?;
+        flow(misread::check_collation(expression))?;
+        flow(spelling::respell(expression))?;
         if let Expr::Function(ast::Function { over: Some(window), .. }) = expression
             && let Some(windows) = self.windows.last()
         {

@@ -20,8 +20,8 @@ NUMERIC = psycopg.postgres.types["numeric"].oid
 
 
 @contextlib.contextmanager
-def postgres():
-    """Runs a server on a socket in a new directory. PostgreSQL will not run as root."""
+def postgres(*settings):
+    """Runs a server on a socket in a new directory, which initdb makes with these settings. PostgreSQL will not run as root."""
     found = sorted(glob.glob("/usr/lib/postgresql/*/bin/initdb")) or [shutil.which("initdb")]
     assert found[-1], "scripts/setup.sh sql installs PostgreSQL"
     user = "nobody" if os.getuid() == 0 else None
@@ -33,7 +33,7 @@ def postgres():
 
         if user:
             shutil.chown(home, user)
-        run("initdb", "--no-sync", "--auth=trust", "--username=test", "--locale=C.UTF-8")
+        run("initdb", "--no-sync", "--auth=trust", "--username=test", "--locale=C.UTF-8", *settings)
         options = f"-k {home} -c listen_addresses= -c timezone=UTC -c fsync=off"
         run("pg_ctl", "start", "-l", f"{home}/log", "-o", options)
         try:
