@@ -214,6 +214,9 @@ func (c *Client) QueryAudit(ctx context.Context, query AuditQuery) (Audit, error
 	if err != nil {
 		return Audit{}, err
 	}
+	if request.GroupByDepth != nil && sums.Accounts > 0 && len(sums.Groups) == 0 {
+		return Audit{}, olderNode("gave no groups", "group_by_depth")
+	}
 	audit := Audit{fromTimestamp(sums.Timestamp), sums.Accounts, fromTotals(sums.Totals), sums.Balanced, sums.GetDigest(), nil}
 	for _, group := range sums.Groups {
 		audit.Groups = append(audit.Groups, AuditGroup{group.GetPrefix(), group.Accounts, fromTotals(group.Totals)})

@@ -191,11 +191,17 @@ func (c *Client) sendLargeBatch(ctx context.Context, batch *pb.CreateTransfersRe
 	}
 	began := time.Now()
 	return c.retry(ctx, writes, func(ctx context.Context) (*pb.StreamAnswer, *Error) {
-		if c.History() == "" {
-			return nil, c.learnHistory(ctx)
-		}
 		node, results := c.unaryNode.Load(), &pb.CreateTransfersResponse{}
-		if problem := c.invoke(ctx, node, pb.Ledger_CreateTransfers_FullMethodName, batch, results, unbounded, began); problem != nil {
+		// It reads first, since the write must name the history, and must reach a node that knows of those.
+		problem := c.invoke(ctx, node, pb.Ledger_GetPeriods_FullMethodName, &pb.GetPeriodsRequest{}, &pb.Periods{}, 0, began)
+		if problem != nil {
+			return nil, problem.withoutDoubt()
+		}
+		problem = c.invoke(ctx, node, pb.Ledger_CreateTransfers_FullMethodName, batch, results, unbounded, began)
+		if problem == errNoHistory {
+			problem = &Error{Code: ErrOutcomeUnknown.Code, Detail: problem.Detail}
+		}
+		if problem != nil {
 			return nil, problem
 		}
 		answer := &pb.StreamAnswer{Reply: &pb.StreamAnswer_Results{Results: results}}
@@ -204,15 +210,6 @@ func (c *Client) sendLargeBatch(ctx context.Context, batch *pb.CreateTransfersRe
 		}
 		return answer, nil
 	})
-}
-
-// learnHistory stands in for a try at a unary write, which with no history could commit in two clusters.
-func (c *Client) learnHistory(ctx context.Context) *Error {
-	request, answer := &pb.GetPeriodsRequest{}, &pb.Periods{}
-	if problem := c.invoke(ctx, c.unaryNode.Load(), pb.Ledger_GetPeriods_FullMethodName, request, answer, 0, time.Now()); problem != nil {
-		return problem.withoutDoubt()
-	}
-	return &Error{Code: ErrUnavailable.Code, Detail: "the history was not known yet"}
 }
 
 // unbounded is the work of a call that may take all the time that its caller has. Its node is probed.

@@ -93,7 +93,7 @@ type slowNode struct {
 
 func (slowNode) Exchange(stream pb.LedgerStream_ExchangeServer) error {
 	through := uint64(1)
-	err := stream.SendHeader(nil)
+	err := stream.SendHeader(metadata.Pairs("tallydb-history", "books@1"))
 	for err == nil {
 		var requests *pb.StreamRequests
 		if requests, err = stream.Recv(); err != nil {
@@ -101,7 +101,7 @@ func (slowNode) Exchange(stream pb.LedgerStream_ExchangeServer) error {
 		}
 		answers := &pb.StreamAnswers{}
 		for _, request := range requests.Requests {
-			page := &pb.StreamAnswer_Statement{Statement: &pb.Statement{Through: &through}}
+			page := &pb.StreamAnswer_Statement{Statement: &pb.Statement{Through: &through, Currency: "USD"}}
 			answers.Answers = append(answers.Answers, &pb.StreamAnswer{Tag: request.Tag, Reply: page})
 		}
 		err = stream.Send(answers)
@@ -136,6 +136,7 @@ type poll struct {
 }
 
 func (n idleNode) ListChanges(ctx context.Context, request *pb.ListChangesRequest) (*pb.ChangePage, error) {
+	_ = grpc.SetHeader(ctx, metadata.Pairs("tallydb-history", "books@1"))
 	headers, _ := metadata.FromIncomingContext(ctx)
 	select {
 	case n.polls <- poll{time.Duration(request.GetWaitMs()) * time.Millisecond, headers}:

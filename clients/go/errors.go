@@ -81,3 +81,9 @@ func (e *Error) withoutDoubt() *Error {
 	}
 	return e
 }
+
+// olderNode refuses an answer that is not to what was asked, since a node drops the fields that it does not know.
+func olderNode(sign, field string) *Error {
+	detail := "the node " + sign + ", so it is older than this library. Upgrade the cluster first"
+	return &Error{Code: ErrInvalid.Code, Field: field, Detail: detail}
+}

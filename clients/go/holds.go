@@ -151,12 +151,12 @@ func (c *Client) FindHoldByReference(ctx context.Context, reference string) (Rec
 
 // Holds lists the holds that are in force against an account, newest first.
 func (c *Client) Holds(ctx context.Context, account uint64) ([]RecordedHold, error) {
-	holds := []RecordedHold{}
+	holds, check := []RecordedHold{}, refuseRepeats[*pb.RecordedHold]()
 	for cursor := (*string)(nil); ; {
 		request := &pb.ListHoldsRequest{Account: account, Cursor: cursor, Limit: pageLimit(cursor)}
 		answer, err := c.ask(ctx, reads, &pb.StreamRequest{Call: &pb.StreamRequest_ListHolds{ListHolds: request}})
 		next, err := nextOf(answer.GetHolds(), err)
-		if err != nil {
+		if err = check(answer.GetHolds().GetHolds(), err); err != nil {
 			return nil, err
 		}
 		for _, found := range answer.GetHolds().GetHolds() {

@@ -46,10 +46,33 @@ func pageLimit(cursor *string) *uint32 {
 	return optional(uint32(1000))
 }
 
-var errNoCursor = &Error{
-	Code:   ErrInvalid.Code,
-	Field:  "cursor",
-	Detail: "the node gave no cursor to go on from, so it is older than this library. Upgrade the cluster first",
+var errNoCursor = olderNode("gave no cursor to go on from", "cursor")
+
+type recordKey struct {
+	payer uint64
+	id    string
+}
+
+// refuseRepeats gives a check for each page of one list. An older node drops the cursor, and begins again.
+func refuseRepeats[Record interface {
+	GetPayer() uint64
+	GetId() string
+}]() func([]Record, error) error {
+	var earlier map[recordKey]bool
+	return func(page []Record, err error) error {
+		if err != nil {
+			return err
+		}
+		keys := map[recordKey]bool{}
+		for _, record := range page {
+			key := recordKey{record.GetPayer(), record.GetId()}
+			if keys[key] = true; earlier[key] {
+				return olderNode("has begun the list again", "cursor")
+			}
+		}
+		earlier = keys
+		return nil
+	}
 }
 
 // nextOf gives the cursor that follows a page, unless fetching that page ended with err.

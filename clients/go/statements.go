@@ -97,15 +97,19 @@ func (s *Statement) Next(ctx context.Context) bool {
 		if s.err != nil {
 			return false
 		}
-		if page := answer.GetStatement(); page != nil && page.Through != nil && !s.query.Through.After(time.Now()) {
+		page := answer.GetStatement()
+		if page.GetCurrency() == "" {
+			s.err = olderNode("gave a statement without its balances", "currency")
+			return false
+		}
+		if page.Through != nil && !s.query.Through.After(time.Now()) {
 			s.err = &Error{Code: ErrClockUncertain.Code, Detail: "the period has ended by this machine's clock, but not by the cluster's"}
 			return false
 		}
 		var next string
-		if next, s.err = nextOf(answer.GetStatement(), nil); s.err != nil {
+		if next, s.err = nextOf(page, nil); s.err != nil {
 			return false
 		}
-		page := answer.GetStatement()
 		s.page, s.cursor, s.isLastPage = page.GetEntries(), &next, next == ""
 		s.period = Period{page.GetOpening(), page.GetClosing(), page.GetCurrency()}
 	}

@@ -24,6 +24,9 @@ const (
 
 var errUnsent = &Error{Code: ErrUnavailable.Code, Detail: "no node took the request in time"}
 
+// That release would drop the history, and a write's UpTo, Force, names and tags.
+var errNoHistory = olderNode("names no history", "tallydb-history")
+
 // An attempt is one try at a request.
 type attempt struct {
 	request *pb.StreamRequest
@@ -172,7 +175,11 @@ func (c *Client) open(ctx context.Context, channel *channel, s *stream) *Error {
 // keepToHistory learns the history from a reply, or refuses a reply of another one. Such a reply answers
 // a request that left before the history was known, so the next try settles the matter.
 func (c *Client) keepToHistory(headers metadata.MD) *Error {
-	for _, named := range headers.Get("tallydb-history") {
+	histories := headers.Get("tallydb-history")
+	if len(histories) == 0 {
+		return errNoHistory
+	}
+	for _, named := range histories {
 		seen := c.seenHistory.Load()
 		if seen == nil || isPartOf(*seen, named) {
 			if named := named; !c.seenHistory.CompareAndSwap(seen, &named) {

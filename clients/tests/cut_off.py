@@ -73,9 +73,10 @@ class Nodes:
                     if reply := self.reply(node, request):
                         await context.write(field(1, b"\x08" + request[TAG] + reply))
 
-        async def create_transfers(_request: bytes, _context: Any) -> bytes:
+        async def create_transfers(_request: bytes, context: Any) -> bytes:
             if self.is_faulty(node) and not self.refuses:
                 await asyncio.Future()
+            await context.send_initial_metadata(HEADERS)
             return field(1, outcome("unavailable" if self.is_faulty(node) else RECEIPT))
 
         async def get_periods(_request: bytes, context: Any) -> bytes:

@@ -6,6 +6,7 @@ The nodes here are stand-ins. They count calls and have no timers, so the machin
 import asyncio
 
 import grpc
+from ordered_tries import HEADERS
 
 # The slow node answers an audit once it has been asked this many other reads meanwhile. A library asks
 # four times within the silence that it allows, so this takes twice as long as that silence.
@@ -24,16 +25,17 @@ class Nodes:
 
     async def start(self, node):
         async def exchange(_requests, context):
-            await context.send_initial_metadata([("node", str(node))])
+            await context.send_initial_metadata(HEADERS)
             await asyncio.Future()
 
-        async def run_audit(_request, _context):
+        async def run_audit(_request, context):
             self.faulty = self.faulty or node
             if node == self.faulty:
                 await asyncio.Future()
             reads = self.reads = asyncio.Queue()
             for _ in range(READS_DURING_AUDIT):
                 await reads.get()
+            await context.send_initial_metadata(HEADERS)
             return AUDIT
 
         async def get_periods(_request, context):
@@ -43,6 +45,7 @@ class Nodes:
                 await asyncio.Future()
             if self.reads:
                 self.reads.put_nowait(None)
+            await context.send_initial_metadata(HEADERS)
             return b""
 
         unary = grpc.unary_unary_rpc_method_handler

@@ -89,18 +89,18 @@ async def play(driver: Driver, tries: list[Try], transfers: list[dict[str, Any]]
     async def create_transfers(_request: bytes, context: Any) -> bytes:
         if tries[0] == SLOW:
             del tries[0]
+            await probes.get()  # The read before the write is no probe.
             for _ in range(5):  # A library asks four times within the silence.
                 await probes.get()
         if isinstance(answer := tries.pop(0), str):
             trailers = () if answer == LOST else (("tallydb-code", answer),)
             await context.abort(grpc.StatusCode.UNAVAILABLE, "", trailers)
+        await context.send_initial_metadata(HEADERS)
         return b"".join(field(1, outcome(code)) for code in answer)
 
     async def get_periods(_request: bytes, context: Any) -> bytes:
         await context.send_initial_metadata(HEADERS)
-        # Without that header it is no probe, but the read by which a library learns the history.
-        if "tallydb-history-seen" in dict(context.invocation_metadata()):
-            probes.put_nowait(None)
+        probes.put_nowait(None)
         return b""
 
     unary = grpc.unary_unary_rpc_method_handler

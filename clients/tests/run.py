@@ -18,6 +18,7 @@ import held_link
 import histories
 import strangers
 import long_audit
+import older_nodes
 import ordered_tries
 import yaml
 from driver import DRIVERS, CallFailed, Driver, Lab, field_name, nanoseconds
@@ -211,10 +212,12 @@ async def main(names):
         await asyncio.gather(*map(ordered_tries.check, drivers))
         print("clients: an ordered batch's results are true of all its tries: ok", flush=True)
         await asyncio.gather(*map(strangers.check, drivers))
-        print("clients: a client keeps to the cluster of its first answer, and needs cursors: ok", flush=True)
+        print("clients: a client keeps to the cluster of its first answer: ok", flush=True)
+        await asyncio.gather(*map(older_nodes.check, drivers))
+        print("clients: what an older node would ignore is refused: ok", flush=True)
         await histories.check(drivers)
         print("clients: a client keeps to one history across a restore: ok", flush=True)
-    print(f"clients: {(len(scenarios) + 6) * len(drivers)} passed, 0 failed")
+    print(f"clients: {(len(scenarios) + 7) * len(drivers)} passed, 0 failed")
 
 
 asyncio.run(main(sys.argv[1:] or DRIVERS))

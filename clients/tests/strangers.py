@@ -1,4 +1,4 @@
-"""A library keeps to one cluster from its first answer on, and refuses a page that lacks its cursor.
+"""A library keeps to one cluster from its first answer on.
 
 The nodes here are stand-ins, which check the header `tallydb-history-seen` as a real node does.
 """
@@ -12,11 +12,6 @@ import grpc
 from cut_off import A_RECEIPT, CREATE_TRANSFER, TAG, fields, payment
 from driver import CallFailed, Driver
 from ordered_tries import field, large_transfers
-
-# For each field of a StreamRequest that asks for a list, the field of the StreamAnswer.
-LISTS = {6: 7, 15: 12, 22: 21, 23: 12}
-# A page of an older release: its field 2, a number, is where to go on.
-OLD_PAGE = b"\x10\x07"
 
 
 class Node:
@@ -44,9 +39,10 @@ class Node:
             for _, encoded in fields(message):
                 request = dict(fields(encoded))
                 self.payments += CREATE_TRANSFER in request
-                pages = (field(LISTS[call], OLD_PAGE) for call in request if call in LISTS)
-                reply = next(pages, field(A_RECEIPT, b"\x10\x01"))
-                await context.write(field(1, b"\x08" + request[TAG] + reply))
+                await context.write(field(1, b"\x08" + request[TAG] + self.reply(request)))
+
+    def reply(self, _request: dict[int, bytes]) -> bytes:
+        return field(A_RECEIPT, b"\x10\x01")
 
     async def unary(self, _request: bytes, context: Any) -> bytes:
         await self.admit(self.history, context)
@@ -123,18 +119,7 @@ async def holds_a_large_first_batch_to_one_cluster(driver: Driver) -> None:
     assert node.histories_of_batches == ["old@1"], driver.name
 
 
-async def needs_cursors(driver: Driver) -> None:
-    async with connected(driver, node := Node("old@1")):
-        node.may_stream.set()
-        assert await refusal(driver, "changes", untilId="none") == "invalid"
-        for call in ("statement", "holds"):
-            assert await refusal(driver, call, account=1) == "invalid"
-        for call in ("taggedTransfers", "taggedHolds"):
-            assert await refusal(driver, call, label="sale") == "invalid"
-
-
 async def check(driver: Driver) -> None:
     await keeps_to_part_of_an_id(driver)
     await leaves_a_stream_that_was_opening(driver)
     await holds_a_large_first_batch_to_one_cluster(driver)
-    await needs_cursors(driver)

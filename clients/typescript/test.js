@@ -141,7 +141,7 @@ test("a call with an endless timeout waits until the client is closed", async (t
 function startNodeWithASlowClock(t) {
   const server = new grpc.Server();
   const exchange = (call) => {
-    call.sendMetadata(new grpc.Metadata());
+    call.sendMetadata(grpc.Metadata.fromHttp2Headers({ "tallydb-history": "books@1" }));
     call.on("data", ({ requests }) => {
       const statement = { entries: [], through: 1n, opening: 0n, closing: 0n, currency: "USD" };
       call.write({ answers: requests.map(({ tag }) => ({ tag, statement })) });

@@ -137,7 +137,7 @@ class Test(unittest.TestCase):
 
     def test_a_period_that_has_ended_is_not_cut_short_by_slow_clocks(self):
         now, hour = time.time_ns(), 3600 * 10**9
-        answer = StreamAnswer(statement={"through": now - hour})
+        answer = StreamAnswer(statement={"through": now - hour, "currency": "USD"})
         _calls.statement(1, None, now + hour, False, False).decode(answer)
         with self.assertRaises(ClockUncertain):
             _calls.statement(1, None, now, False, False).decode(answer)

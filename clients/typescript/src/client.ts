@@ -1,7 +1,7 @@
 import { v7 as uuidV7 } from "uuid";
 import { count, flag, iterable, list, only, optional, text, timeout } from "./checks.js";
 import { Connection } from "./connection.js";
-import { TallyError } from "./errors.js";
+import { olderNode, TallyError } from "./errors.js";
 import { ChangePage, ListChangesRequest } from "./generated/tallydb/v1/changes.js";
 import * as pb from "./generated/tallydb/v1/ledger.js";
 import { type StreamAnswer, type StreamRequest, StreamRequests } from "./generated/tallydb/v1/stream.js";
@@ -41,8 +41,18 @@ const LATER_PAGE = 1000;
 /** The cursor of a page that is not the last. Without it, a reader would start again for ever. */
 function given(cursor?: string): string {
   if (cursor) return cursor;
-  const cause = "the node gave no cursor to go on from, so it is older than this library";
-  throw new TallyError("invalid", `${cause}. Upgrade the cluster first`, "cursor");
+  throw olderNode("gave no cursor to go on from", "cursor");
+}
+
+/** Gives a check for each page of one list. An older node drops the cursor, and begins again. */
+function refuseRepeats(): <T extends { payer: bigint; id: string }>(page: T[]) => T[] {
+  let earlier = new Set<string>();
+  return (page) => {
+    const keys = page.map((it) => `${it.payer}/${it.id}`);
+    if (keys.some((key) => earlier.has(key))) throw olderNode("has begun the list again", "cursor");
+    earlier = new Set(keys);
+    return page;
+  };
 }
 
 /** Makes a time-ordered id (UUID version 7). Store it first, to send the write again after a crash. */
@@ -232,6 +242,7 @@ export class Client {
     ] as const;
     do {
       const page = (await this.#ask("read", { listEntries }, options, names)).statement!;
+      if (!page.currency) throw olderNode("gave a statement without its balances", "currency");
       if (page.through !== undefined && listEntries.through! <= toTimestamp(new Date())!) {
         const detail = "the period has ended by this machine's clock, but not by the cluster's";
         throw new TallyError("clock_uncertain", detail);
@@ -283,6 +294,9 @@ export class Client {
       groupByDepth: optional(count, options?.groupByDepth, "groupByDepth"),
     });
     const sums = pb.Audit.decode(await this.#call("Ledger/RunAudit", request, Infinity, timeoutMs));
+    if (options?.groupByDepth != null && sums.accounts > 0 && sums.groups.length === 0) {
+      throw olderNode("gave no groups", "group_by_depth");
+    }
     const totalsOf = (it: pb.AuditGroup) =>
       new Map(Object.entries(it.totals).map(([currency, total]) => [currency, BigInt(total)]));
     const groups = sums.groups.map((group) => ({ ...group, totals: totalsOf(group) }));
@@ -335,9 +349,10 @@ export class Client {
     options?: types.CallOptions,
   ): AsyncGenerator<types.RecordedTransfer, void> {
     const listTaggedTransfers: pb.ListTaggedRequest = { tag: text(tag, "tag") };
+    const check = refuseRepeats();
     do {
       const page = (await this.#ask("read", { listTaggedTransfers }, options)).transfers!;
-      yield* page.transfers.map(fromRecordedTransfer);
+      yield* check(page.transfers).map(fromRecordedTransfer);
       listTaggedTransfers.cursor = page.continues ? given(page.next) : undefined;
       listTaggedTransfers.limit = LATER_PAGE;
     } while (listTaggedTransfers.cursor !== undefined);
@@ -443,9 +458,10 @@ export class Client {
   /** Goes through the holds that are in force against an account, newest first. */
   async *holds(account: bigint, options?: types.CallOptions): AsyncGenerator<types.RecordedHold, void> {
     const listHolds: pb.ListHoldsRequest = { account };
+    const check = refuseRepeats();
     do {
       const page = (await this.#ask("read", { listHolds }, options)).holds!;
-      yield* page.holds.map(fromRecordedHold);
+      yield* check(page.holds).map(fromRecordedHold);
       listHolds.cursor = page.continues ? given(page.next) : undefined;
       listHolds.limit = LATER_PAGE;
     } while (listHolds.cursor !== undefined);
@@ -454,9 +470,10 @@ export class Client {
   /** Goes through the holds that were placed with this tag, newest first. */
   async *taggedHolds(tag: string, options?: types.CallOptions): AsyncGenerator<types.RecordedHold, void> {
     const listTaggedHolds: pb.ListTaggedRequest = { tag: text(tag, "tag") };
+    const check = refuseRepeats();
     do {
       const page = (await this.#ask("read", { listTaggedHolds }, options)).holds!;
-      yield* page.holds.map(fromRecordedHold);
+      yield* check(page.holds).map(fromRecordedHold);
       listTaggedHolds.cursor = page.continues ? given(page.next) : undefined;
       listTaggedHolds.limit = LATER_PAGE;
     } while (listTaggedHolds.cursor !== undefined);
@@ -499,9 +516,7 @@ export class Client {
       results: pb.CreateTransfersResponse.decode(answer),
     });
     const tryOnce = (msLeft: number) =>
-      this.#connection.history
-        ? this.#connection.call(method, encoded, parse, msLeft, Infinity, timeoutMs - msLeft)
-        : this.#connection.learnHistory(msLeft);
+      this.#connection.write(method, encoded, parse, msLeft, timeoutMs - msLeft);
     return withRetries("write", timeoutMs, tryOnce);
   }
 

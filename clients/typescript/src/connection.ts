@@ -7,7 +7,7 @@
 import * as grpc from "@grpc/grpc-js";
 import { type Channel, Channels } from "./channels.js";
 import { optional, text, timeout } from "./checks.js";
-import { type ErrorCode, TallyError } from "./errors.js";
+import { type ErrorCode, olderNode, TallyError } from "./errors.js";
 import { type StreamAnswer, StreamAnswers } from "./generated/tallydb/v1/stream.js";
 import { fromProblem, isCutShort } from "./messages.js";
 import type { Config } from "./types.js";
@@ -21,6 +21,7 @@ const PROBES = 4;
 /** A read that a tenant may make too, and that a node cannot answer while it is cut off. */
 const PROBE_METHOD = "/tallydb.v1.Ledger/GetPeriods";
 const PROBE = Buffer.alloc(0);
+const HISTORY_HEADER = "tallydb-history";
 
 /** One try at a request. */
 interface Attempt {
@@ -84,7 +85,7 @@ export class Connection {
     this.channels = new Channels(config.addresses, credentials, this.silenceTimeoutMs / 2);
     if (config.token) this.headers.set("authorization", `Bearer ${config.token}`);
     this.history = optional(text, config.history, "history") || undefined;
-    if (this.history) this.headers.set("tallydb-history", this.history);
+    if (this.history) this.headers.set(HISTORY_HEADER, this.history);
     this.headers.set("tallydb-heartbeat-ms", String(Math.floor(this.silenceTimeoutMs / PROBES)));
     // The start is random, so that many processes spread over the nodes.
     this.streamNode = this.unaryNode = Math.floor(Math.random() * config.addresses.length);
@@ -165,11 +166,23 @@ export class Connection {
     });
   }
 
-  /** Stands in for a try at a unary write, which with no history could commit in two clusters. */
-  async learnHistory(timeoutMs: number): Promise<TallyError> {
-    const result = await this.call(PROBE_METHOD, PROBE, asIs, timeoutMs, 0, 0);
-    if (result instanceof TallyError) return withoutDoubt(result);
-    return new TallyError("unavailable", "the history was not known yet");
+  /** Reads first, since a unary write must name the history, and must reach a node that knows of those. */
+  async write(
+    method: string,
+    encoded: Uint8Array,
+    parse: (answer: Buffer) => StreamAnswer,
+    timeoutMs: number,
+    spentMs: number,
+  ): Promise<StreamAnswer | TallyError> {
+    const [node, deadline] = [this.unaryNode, performance.now() + timeoutMs];
+    const read = await this.call(PROBE_METHOD, PROBE, asIs, timeoutMs, 0, spentMs);
+    if (read instanceof TallyError) return withoutDoubt(read);
+    const msLeft = deadline - performance.now();
+    if (this.unaryNode !== node || msLeft <= 0) return unsent();
+    const result = await this.call(method, encoded, parse, msLeft, Infinity, spentMs);
+    const isInDoubt =
+      result instanceof TallyError && result.code === "invalid" && result.field === HISTORY_HEADER;
+    return isInDoubt ? new TallyError("outcome_unknown", result.detail) : result;
   }
 
   /**
@@ -177,8 +190,10 @@ export class Connection {
    * that left before the history was known, so the next try settles the matter.
    */
   private keepToHistory(headers?: grpc.Metadata): TallyError | undefined {
-    const named = headers?.get("tallydb-history")[0]?.toString();
-    if (!named || named === this.history || this.config.history) return;
+    const named = headers?.get(HISTORY_HEADER)[0]?.toString();
+    // That release would drop the history, and a write's `upTo`, `force`, names and tags.
+    if (!named) return olderNode("names no history", HISTORY_HEADER);
+    if (named === this.history || this.config.history) return;
     if (!this.history || isPartOf(this.history, named)) {
       this.history = named;
       this.headers.set("tallydb-history-seen", named);
@@ -212,7 +227,7 @@ export class Connection {
   /** Gives up on a try that has had no result, and says what is known of it. */
   private withdraw(tag: bigint): TallyError {
     if (!this.waiting.delete(tag)) return new TallyError("outcome_unknown", "no answer came in time");
-    return this.refusal ?? new TallyError("unavailable", "no node took the request in time");
+    return this.refusal ?? unsent();
   }
 
   private failWaiting(error: TallyError): void {
@@ -404,6 +419,10 @@ function stopWatchdog(stream: Stream): void {
 
 function asIs(encoded: Buffer): Buffer {
   return encoded;
+}
+
+function unsent(): TallyError {
+  return new TallyError("unavailable", "no node took the request in time");
 }
 
 function closed(): TallyError {

@@ -39,3 +39,9 @@ export class TallyError extends Error {
     return TRANSIENT.includes(this.code);
   }
 }
+
+/** A node drops the fields that it does not know, so an older one's answer is not to what was asked. */
+export function olderNode(sign: string, field: string): TallyError {
+  const detail = `the node ${sign}, so it is older than this library. Upgrade the cluster first`;
+  return new TallyError("invalid", detail, field);
+}

@@ -3,12 +3,12 @@
 import functools
 import itertools
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence, Set
 from dataclasses import dataclass
 from datetime import date, timedelta
 from typing import Any, Generic, ParamSpec, TypeVar
 
-from ._errors import ClockUncertain, Error, Invalid, TooLarge
+from ._errors import ClockUncertain, Error, Invalid, TooLarge, older_node
 from ._messages import (
     to_timestamp,
     to_integer,
@@ -135,8 +135,7 @@ def _write(decode: Callable[[Any], T], **request: Any) -> Call[T]:
 def _given(cursor: str) -> str:
     """The cursor of a page that is not the last. Without it, a reader would start again for ever."""
     if not cursor:
-        cause = "the node gave no cursor to go on from, so it is older than this library"
-        raise Invalid(f"{cause}. Upgrade the cluster first", "cursor")
+        raise older_node("gave no cursor to go on from", "cursor")
     return cursor
 
 
@@ -148,12 +147,15 @@ def _following(request: dict[str, Any], page: Any) -> dict[str, Any]:
 def _paged(call: str, request: dict[str, Any], reply: str, convert: Callable[[Any], T]) -> Call[Page[T]]:
     """The first page of a list. Its answer and that answer's items are both in a field named `reply`."""
 
-    def decode(answer: Any) -> Page[T]:
+    def decode(answer: Any, earlier: Set[object] = frozenset()) -> Page[T]:
         page = getattr(answer, reply)
+        keys = {(getattr(it, "payer", None), it.id) for it in getattr(page, reply)}
+        if not keys.isdisjoint(earlier):
+            raise older_node("has begun the list again", "cursor")
         items = [convert(it) for it in getattr(page, reply)]
         if not page.next and not getattr(page, "continues", False):
             return Page(items, None)
-        return Page(items, _read(decode, **{call: _following(request, page)}))
+        return Page(items, _read(lambda it: decode(it, keys), **{call: _following(request, page)}))
 
     return _read(decode, **{call: request})
 
@@ -289,6 +291,8 @@ def statement(
 
     def decode(answer: Any) -> Page[StatementPage]:
         page = answer.statement
+        if not page.currency:
+            raise older_node("gave a statement without its balances", "currency")
         if page.HasField("through") and end is not None and end <= time.time_ns():
             raise ClockUncertain("the period has ended by this machine's clock, but not by the cluster's")
         entries = [from_entry(it) for it in page.entries]
@@ -342,6 +346,8 @@ def audit(
 
     def decode(encoded: bytes) -> Audit:
         sums = ledger_pb2.Audit.FromString(encoded)
+        if group_by_depth is not None and sums.accounts and not sums.groups:
+            raise older_node("gave no groups", "group_by_depth")
         groups = tuple(AuditGroup(optional(it, "prefix"), it.accounts, totals(it)) for it in sums.groups)
         return Audit(
             sums.timestamp, sums.accounts, totals(sums), sums.balanced, optional(sums, "digest"), groups

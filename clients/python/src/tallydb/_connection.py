@@ -21,7 +21,17 @@ import grpc
 
 from ._calls import Call
 from ._channels import Channel, Channels
-from ._errors import Closed, Error, OutcomeUnknown, Unavailable, from_code, from_problem, is_cut_short
+from ._errors import (
+    Closed,
+    Error,
+    Invalid,
+    OutcomeUnknown,
+    Unavailable,
+    from_code,
+    from_problem,
+    is_cut_short,
+    older_node,
+)
 from .v1.stream_pb2 import StreamAnswer, StreamAnswers
 
 # A batch ends with the request that takes it over this size.
@@ -32,6 +42,7 @@ RECONNECT_PAUSE = 0.05
 PROBES = 4
 # A read that a tenant may make too, and that a node cannot answer while it is cut off.
 PROBE_METHOD = "/tallydb.v1.Ledger/GetPeriods"
+HISTORY_HEADER = "tallydb-history"
 
 OnResult = Callable[[Any], object]
 """Takes the node's answer or an `Error`, on any thread. It must not block."""
@@ -79,7 +90,7 @@ class Connection:
         # Its own lock, since a unary call can finish on a thread that holds the other.
         self._history_lock = threading.Lock()
         if history:
-            self._headers += (("tallydb-history", history),)
+            self._headers += ((HISTORY_HEADER, history),)
         self._headers += (("tallydb-heartbeat-ms", str(max(0, int(silence_timeout * 1000 / PROBES)))),)
         self._silence_timeout = silence_timeout
 
@@ -114,8 +125,8 @@ class Connection:
         with self._lock:
             if self._is_closed:
                 on_result(Closed("the client has been closed"))
-            elif call.method and call.is_write and self.history is None:
-                self._learn_history(timeout, on_result)
+            elif call.method and call.is_write:
+                self._send_unary_write(call, timeout, on_result)
             elif call.method:
                 self._send_unary(call, timeout, on_result)
             else:
@@ -130,15 +141,30 @@ class Connection:
                 return OutcomeUnknown("no answer came in time")
             return copy.copy(self._refusal) or Unavailable("no node took the request in time")
 
-    def _learn_history(self, timeout: float, on_result: OnResult) -> None:
-        """Stands in for a try at a unary write, which with no history could commit in two clusters."""
+    def _send_unary_write(self, call: Call[Any], timeout: float, on_result: OnResult) -> None:
+        """Reads first, since the write must name the history, and must reach a node that knows of those."""
+        node, deadline = self._unary_node, time.monotonic() + timeout
 
         def finish(result: Any) -> None:
-            if isinstance(result, OutcomeUnknown):
-                result = Unavailable(result.detail)
-            on_result(result if isinstance(result, Error) else Unavailable("the history was not known yet"))
+            is_in_doubt = isinstance(result, Invalid) and result.field == HISTORY_HEADER
+            on_result(OutcomeUnknown(result.detail) if is_in_doubt else result)
 
-        self._send_unary(Call(0, b"", False, bytes, PROBE_METHOD, work_seconds=0), timeout, finish)
+        def write() -> None:
+            with self._lock:
+                if self._is_closed or self._unary_node != node or time.monotonic() >= deadline:
+                    on_result(Unavailable("no node took the request in time"))
+                else:
+                    self._send_unary(call, deadline - time.monotonic(), finish)
+
+        def go_on(result: Any) -> None:
+            if isinstance(result, Error):
+                on_result(Unavailable(result.detail) if isinstance(result, OutcomeUnknown) else result)
+            else:
+                # This may be a thread that holds the lock.
+                threading.Thread(target=write, name="tallydb-write", daemon=True).start()
+
+        read = Call(0, b"", False, bytes, PROBE_METHOD, work_seconds=0, spent_seconds=call.spent_seconds)
+        self._send_unary(read, timeout, go_on)
 
     def _send_unary(self, call: Call[Any], timeout: float, on_result: OnResult) -> None:
         node, began = self._unary_node, time.monotonic()
@@ -173,9 +199,12 @@ class Connection:
 
         Such a reply answers a request that left before the history was known, so the next try settles it.
         """
-        named = dict(headers or ()).get("tallydb-history")
+        named = dict(headers or ()).get(HISTORY_HEADER)
+        if not named:
+            # That release would drop the history, and a write's `up_to`, `force`, names and tags.
+            return older_node("names no history", HISTORY_HEADER)
         with self._history_lock:
-            if not named or named == self.history or self._is_history_named:
+            if named == self.history or self._is_history_named:
                 return None
             if self.history is None or _is_part_of(self.history, named):
                 others = (it for it in self._headers if it[0] != "tallydb-history-seen")

@@ -93,6 +93,11 @@ def from_code(code: str, detail: str, field: str | None = None) -> Error:
     return error
 
 
+def older_node(sign: str, field: str) -> Invalid:
+    """A node drops the fields that it does not know, so an older one's answer is not to what was asked."""
+    return Invalid(f"the node {sign}, so it is older than this library. Upgrade the cluster first", field)
+
+
 def from_problem(problem: Any) -> Error:
     return from_code(problem.code, problem.detail, problem.field)
 

@@ -295,8 +295,10 @@ public final class Client implements AutoCloseable {
             Objects::nonNull,
             page ->
                 page.getContinues()
-                    ? entries(message.setLimit(LATER_PAGE).setCursor(Messages.given(page.getNext())))
+                    ? entries(
+                        message.setLimit(LATER_PAGE).setCursor(OlderNode.given(page.getNext())))
                     : null)
+        .map(OlderNode::withBalances)
         .map(Messages::fromStatement);
   }
 
@@ -325,6 +327,7 @@ public final class Client implements AutoCloseable {
     set(message::setGroupByDepth, query.groupByDepth());
     setDay(message::setEffectiveThrough, query.effectiveThrough());
     return call("Ledger/RunAudit", message, tallydb.v1.Audit.parser(), null)
+        .thenApply(sums -> message.hasGroupByDepth() ? OlderNode.withGroups(sums) : sums)
         .thenApply(Messages::fromAudit);
   }
 
@@ -374,8 +377,10 @@ public final class Client implements AutoCloseable {
             () -> request().setListTaggedTransfers(message),
             StreamAnswer::getTransfers,
             TransferPage::getContinues,
-            page -> message.setLimit(LATER_PAGE).setCursor(Messages.given(page.getNext())))
-        .flatMap(page -> page.getTransfersList().stream().map(Messages::fromRecordedTransfer));
+            page -> message.setLimit(LATER_PAGE).setCursor(OlderNode.given(page.getNext())))
+        .map(TransferPage::getTransfersList)
+        .map(OlderNode.refuseRepeats(it -> it.getPayer() + "/" + it.getId()))
+        .flatMap(page -> page.stream().map(Messages::fromRecordedTransfer));
   }
 
   /**
@@ -483,8 +488,10 @@ public final class Client implements AutoCloseable {
             request,
             StreamAnswer::getHolds,
             HoldPage::getContinues,
-            page -> setCursor.accept(Messages.given(page.getNext())))
-        .flatMap(page -> page.getHoldsList().stream().map(Messages::fromRecordedHold));
+            page -> setCursor.accept(OlderNode.given(page.getNext())))
+        .map(HoldPage::getHoldsList)
+        .map(OlderNode.refuseRepeats(it -> it.getPayer() + "/" + it.getId()))
+        .flatMap(page -> page.stream().map(Messages::fromRecordedHold));
   }
 
   /** The pages of a list. {@code moveOn} makes {@code request} ask for what follows a page. */
@@ -611,8 +618,8 @@ public final class Client implements AutoCloseable {
     long nanos = timeout.toNanos();
     LongFunction<CompletableFuture<T>> tryOnce =
         left ->
-            effect == WRITE && connection.history() == null
-                ? connection.learnHistory(left)
+            effect == WRITE
+                ? connection.write(method, encoded, parse, left, nanos - left)
                 : connection.call(method, encoded, parse, left, work, nanos - left);
     return new Retries<>(effect, timeout, tryOnce).run();
   }

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import tallydb.client.TallyException.Code;
 import tallydb.v1.StreamAnswer;
@@ -161,17 +162,51 @@ final class Connection {
     return call.result;
   }
 
-  /** Stands in for a try at a unary write, which with no history could commit in two clusters. */
-  <T> CompletableFuture<T> learnHistory(long timeoutNanos) {
+  /**
+   * Reads first, since a unary write must name the history, and must reach a node that knows of
+   * those.
+   */
+  <T> CompletableFuture<T> write(
+      String method,
+      byte[] encoded,
+      Function<byte[], T> parse,
+      long timeoutNanos,
+      long spentNanos) {
     var result = new CompletableFuture<T>();
-    call(PROBE_METHOD, new byte[0], Function.identity(), timeoutNanos, Duration.ZERO, 0)
-        .whenComplete(
-            (answer, error) ->
-                result.completeExceptionally(
-                    error instanceof TallyException it
-                        ? withoutDoubt(it)
-                        : new TallyException(Code.UNAVAILABLE, "the history was not known yet")));
+    long deadline = System.nanoTime() + timeoutNanos;
+    BiConsumer<T, Throwable> finish =
+        (answer, error) -> {
+          if (error == null) result.complete(answer);
+          else result.completeExceptionally(inDoubtIfUnnamed(error));
+        };
+    loop.execute(
+        () -> {
+          int node = unaryNode;
+          BiConsumer<byte[], Throwable> goOn =
+              (answer, error) -> {
+                long nanos = deadline - System.nanoTime();
+                if (error instanceof TallyException it) {
+                  result.completeExceptionally(withoutDoubt(it));
+                } else if (unaryNode != node || nanos <= 0) {
+                  result.completeExceptionally(unsent());
+                } else {
+                  call(method, encoded, parse, nanos, null, spentNanos).whenComplete(finish);
+                }
+              };
+          call(PROBE_METHOD, new byte[0], it -> it, timeoutNanos, Duration.ZERO, spentNanos)
+              .whenComplete(goOn);
+        });
     return result;
+  }
+
+  /** A node that names no history has done the write all the same. */
+  private static Throwable inDoubtIfUnnamed(Throwable error) {
+    if (error instanceof TallyException it
+        && it.code() == Code.INVALID
+        && it.field().filter(Nodes.HISTORY_HEADER::equals).isPresent()) {
+      return new TallyException(Code.OUTCOME_UNKNOWN, it.detail());
+    }
+    return error;
   }
 
   /** For a request that was never sent, or that changes nothing. */
@@ -190,7 +225,10 @@ final class Connection {
     if (waiting.remove(tag) == null) {
       return new TallyException(Code.OUTCOME_UNKNOWN, "no answer came in time");
     }
-    if (refusal != null) return refusal;
+    return refusal != null ? refusal : unsent();
+  }
+
+  private static TallyException unsent() {
     return new TallyException(Code.UNAVAILABLE, "no node took the request in time");
   }
 

@@ -224,17 +224,8 @@ final class Messages {
 
   static ChangePage fromChangePage(tallydb.v1.ChangePage it) {
     var changes = it.getChangesList().stream().map(Messages::fromChange).toList();
-    return new ChangePage(changes, fromTimestamp(it.getThrough()), given(it.getCursor()));
-  }
-
-  /** The cursor of a page that is not the last. Without it, a reader would start again for ever. */
-  static String given(String cursor) {
-    if (!cursor.isEmpty()) return cursor;
-    throw new TallyException(
-        TallyException.Code.INVALID,
-        "the node gave no cursor to go on from, so it is older than this library. Upgrade the"
-            + " cluster first",
-        "cursor");
+    String cursor = OlderNode.given(it.getCursor());
+    return new ChangePage(changes, fromTimestamp(it.getThrough()), cursor);
   }
 
   static Audit fromAudit(tallydb.v1.Audit it) {

@@ -28,6 +28,8 @@ import tallydb.client.TallyException.Code;
  * failed its callers is replaced, since a load balancer may then lead to another node.
  */
 final class Nodes {
+  static final String HISTORY_HEADER = "tallydb-history";
+
   private static final MethodDescriptor.Marshaller<byte[]> AS_IS =
       new MethodDescriptor.Marshaller<>() {
         @Override
@@ -114,8 +116,10 @@ final class Nodes {
    * settles the matter.
    */
   synchronized TallyException keepToHistory(Metadata headers) {
-    String named = headers.get(key("tallydb-history"));
-    if (named == null || named.equals(seenHistory)) return null;
+    String named = headers.get(key(HISTORY_HEADER));
+    // That release would drop the history, and a write's upTo, force, names and tags.
+    if (named == null) return OlderNode.refusal("names no history", HISTORY_HEADER);
+    if (named.equals(seenHistory)) return null;
     if (seenHistory == null || isPartOf(seenHistory, named)) {
       seenHistory = named;
     } else if (!isPartOf(named, seenHistory)) {
@@ -153,7 +157,7 @@ final class Nodes {
     long heartbeat = config.silenceTimeout().toMillis() / Connection.PROBES;
     headers.put(key("tallydb-heartbeat-ms"), Long.toString(heartbeat));
     if (config.token() != null) headers.put(key("authorization"), "Bearer " + config.token());
-    if (config.history() != null) headers.put(key("tallydb-history"), config.history());
+    if (config.history() != null) headers.put(key(HISTORY_HEADER), config.history());
     else if (seenHistory != null) headers.put(key("tallydb-history-seen"), seenHistory);
     var rpc = channel.newCall(method.build(), options);
     rpc.start(listener, headers);

@@ -97,7 +97,9 @@ public final class Checks {
 
   private static ServerCall.Listener<InputStream> answerAll(
       ServerCall<InputStream, InputStream> call) {
-    call.sendHeaders(new Metadata());
+    var headers = new Metadata();
+    headers.put(Metadata.Key.of("tallydb-history", Metadata.ASCII_STRING_MARSHALLER), "books@1");
+    call.sendHeaders(headers);
     call.request(Integer.MAX_VALUE);
     return new ServerCall.Listener<>() {
       @Override
@@ -105,7 +107,7 @@ public final class Checks {
         var answers = StreamAnswers.newBuilder();
         try {
           for (var request : StreamRequests.parseFrom(message).getRequestsList()) {
-            var page = Statement.newBuilder().setThrough(1);
+            var page = Statement.newBuilder().setThrough(1).setCurrency("USD");
             answers.addAnswers(StreamAnswer.newBuilder().setTag(request.getTag()).setStatement(page));
           }
         } catch (IOException error) {
