@@ -171,6 +171,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [bugs/](bugs/README.md): one entry for each bug, by subject. The open ones are [the known issues](../README.md#known-issues)
 - [status.md](status.md): the state of the work, and what is open
 - [fixes.md](fixes.md): the fixes since 05fafd51, the tests that they changed, and their costs
+- [event-ids.md](event-ids.md): changing the ids of events that have been released
 - [testers.md](testers.md): what independent testers tried, and their leads
 - [patches/](patches): designs that were built and not adopted. Each names the commit that it applies to
 

@@ -58,6 +58,10 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [457](bug-457-vanished-sql-clients.md): 100 vanished SQL clients locked everyone out
 - [470](bug-470-jdbc-metadata.md): some of JDBC's metadata calls failed
 - [471](bug-471-fdw-and-sequelize.md): `postgres_fdw` and Sequelize could not connect
+- [990](bug-990-fdw-join-loses-rows.md): a join through `postgres_fdw` lost rows
+- [995](bug-995-like-through-fdw.md): `LIKE` failed through `postgres_fdw`
+- [997](bug-997-deferrable.md): `DEFERRABLE` was a syntax error
+- [1222](bug-1222-alias-is-cut.md): SQL cut an alias that looked like a call
 
 ## Imports and exports
 
@@ -87,6 +91,12 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [496](bug-496-retry-during-import.md): during an import, the retry of an old decline moved money
 - [665](bug-665-recovery-loses-the-import-row.md): a recovery that lost an import's first row let clients in
 - [666](bug-666-recovery-from-the-first-second.md): a recovery from a cluster's first second lets clients into a part of an import
+- [996](bug-996-scan-during-an-import.md): during an import, some scans were refused and others were not
+- [1015](bug-1015-sql-looks-up-half-an-import.md): during an import, SQL said that a paid transfer did not exist
+- [1016](bug-1016-woken-node-shows-half-an-import.md): a node that had been paused showed half an import
+- [1017](bug-1017-half-import-passes-status.md): `status`, the fence and the promotion all passed books that an import kept shut
+- [1018](bug-1018-import-again-meets-the-gap.md): after a recovery, the same export could not be imported again
+- [1221](bug-1221-import-declines-a-good-hold.md): an import declined a good hold for good, and placed the bad one after it
 
 ## Backups and restores
 
@@ -130,6 +140,20 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [701](bug-701-sealed-source-refuses-reads.md): a sealed source refused two reads of the past
 - [702](bug-702-fenced-source-hides-its-successor.md): a fenced source's full backup hid its successor's
 - [703](bug-703-standby-takes-the-fenced-source.md): a standby takes a fenced source's backup over its successor's
+- [890](bug-890-standby-loads-a-salvage.md): a standby loaded a shut cluster's backup, and opened without acknowledged payments
+- [891](bug-891-standby-needs-the-lost-archive.md): a promotion needed the source's archive long after the first load
+- [892](bug-892-standby-page-repeats-257.md): the standby's page had applications send too little again
+- [893](bug-893-revoked-token-comes-back.md): a token that was revoked before the last layer paid in the promoted standby
+- [894](bug-894-final-through-published-ports.md): `backup --final` sealed the fence, and could never finish, through published ports
+- [896](bug-896-whole-standby-cannot-open.md): a standby that had everything could not open without its newest manifest
+- [898](bug-898-second-promotion-says-otherwise.md): a second promotion said that a planned switch was not final
+- [899](bug-899-successors-layer-blames-the-archive.md): a successor's first layer called a sound backup damaged
+- [901](bug-901-follower-saves-to-a-bare-mount.md): backups were saved on a bare mount point
+- [1011](bug-1011-final-after-a-loss.md): a sealed cluster that was recovered with a loss called its backup final
+- [1012](bug-1012-kept-claim-hides-a-loss.md): a saved layer that had lost its manifest was passed over, in a store that refuses deletions
+- [1033](bug-1033-backup-of-a-later-format.md): before the finalization, a backup could be marked with the new format
+- [1110](bug-1110-raised-fence-sealed-after-a-loss.md): a fence that a recovery had kept was sealed over its loss
+- [1160](bug-1160-followers-outlast-their-release.md): a follower whose release was refused never ended
 
 ## The archive
 
@@ -148,6 +172,7 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [435](bug-435-outage-behind-a-cache.md): a test of the archive could wait for ever for its outage to show
 - [460](bug-460-verify-takes-overload-for-an-answer.md): `range verify` failed on a healthy cluster of small nodes with an archive
 - [466](bug-466-encoded-prefix.md): an S3 prefix with `ü` or `~` was stored under another name
+- [1064](bug-1064-damaged-footer-panics.md): a damaged footer of a Parquet file panicked its reader
 
 ## The change feed
 
@@ -168,6 +193,13 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [419](bug-419-tenants-scans-lack-a-capture.md): a tenant's feed and scans lack a capture that its look-ups show
 - [423](bug-423-short-timeout-on-an-idle-feed.md): a client whose timeout was 1 s could not follow an idle feed
 - [430](bug-430-go-passes-on-headers.md): Go's audit and feed sent the gRPC headers of the caller's context
+- [931](bug-931-rate-limit-shrinks-batches.md): a webhook with a rate limit ended up getting one event in each request
+- [932](bug-932-tenants-share-an-event-id.md): two different events had one `event_id`
+- [933](bug-933-new-name-skips-the-warning.md): after a restore, a new name skipped the warning about lost events
+- [934](bug-934-new-partitions-reorder.md): after partitions were added, first arrivals were out of order within a partition
+- [936](bug-936-kafka-tls-over-ipv6.md): `kafka+tls://` never connected to an IPv6 address
+- [1013](bug-1013-compacted-topic.md): `feed --to` delivered to a compacted topic without a word
+- [1130](bug-1130-auditor-moves-anothers-cursor.md): one auditor could move another's cursor, and its sink then missed events
 
 ## Tokens, tenants and certificates
 
@@ -205,6 +237,8 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [953 and 1153](bug-953-revoked-sql-sessions.md): a revoked token's sessions and connections kept their room
 - [954 and 1154](bug-954-renewal-for-other-hosts.md): a renewed certificate could lack the host that is dialled
 - [1202](bug-1202-late-rotation.md): a late rotation ended the token of the one that replaced it
+- [1220](bug-1220-tenant-sees-outsiders.md): a tenant read other tenants' legs, and why their accounts were declined
+- [1224](bug-1224-widened-tenant-has-two-names.md): while a tenant was widened, its old token gave a name that the wider span had
 
 ## Lost disks, founding and recovery
 
@@ -274,6 +308,13 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [630](bug-630-empty-leaver-is-told-to-found.md): a decommissioned node on an empty disk gave the advice for a new cluster
 - [631](bug-631-advice-names-a-refused-flag.md): `recover verify` recommended a flag that `feed` refuses
 - [632](bug-632-order-about-a-node-that-is-back.md): a second `presume-lost` went on without a node that had come back
+- [801](bug-801-founders-first-image.md): a store that had never run ignored its boot token, so a cluster was founded twice
+- [1010](bug-1010-reopened-under-another-number.md): an opening that was sent again got another number
+- [1014](bug-1014-rollback-behind-a-reboot.md): one rolling reboot hid a later rollback of every volume
+- [1019](bug-1019-plan-vouches-by-a-hidden-token.md): `recover plan` vouched for a rolled-back volume, by a token that the node could not see
+- [1020](bug-1020-old-token-condemns-for-good.md): a token of 2fc6029d condemned a current disk for good
+- [1240](bug-1240-recovery-takes-a-blank-range.md): a recovery took a range from a disk that had missed a restore, and said that nothing was lost
+- [1242](bug-1242-recovery-of-a-shut-range.md): a recovery from a disk that had missed a promotion was applied, and never ended
 
 ## The log and the engine
 
@@ -306,6 +347,7 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [467](bug-467-leap-second-and-manifest.md): a leap second's announcement, and RocksDB's manifest
 - [500](bug-500-repair-leaves-damage.md): a start that repaired the log left damage behind
 - [620](bug-620-unsynced-flush-on-full-disk.md): a start on a full disk trusted a flush that was never synced
+- [830](bug-830-upgrade-with-a-log-volume.md): an upgrade with the log on its own volume left no release that starts
 
 ## The libraries and the Rust client
 
@@ -329,6 +371,13 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [421](bug-421-libraries-keep-a-cut-off-node.md): the libraries stay on a cut-off node that still answers something
 - [422](bug-422-libraries-refuse-large-batches.md): the libraries refuse batches that are within every documented limit
 - [485](bug-485-first-batch-in-two-clusters.md): a library's first large batch was paid in two clusters
+- [930](bug-930-library-with-one-address-stays.md): a library with one address never leaves a node that is cut off
+- [935](bug-935-large-message-on-a-slow-link.md): on a slow link, a library never gets a large message through
+- [970](bug-970-storm-after-a-silence.md): after a silence of two seconds, many clients keep each other in a storm
+- [971](bug-971-pages-of-routes-flood-new-clients.md): five thousand new clients flood themselves with pages of routes
+- [972](bug-972-resends-keep-a-backlog.md): one client's resends make a backlog of two seconds permanent
+- [973](bug-973-sound-relays-are-blamed.md): one slow range makes callers leave every sound relay
+- [991](bug-991-statement-from-an-older-node.md): a library took an older node's answer to another question
 
 ## The console, `status` and the commands
 
@@ -356,6 +405,8 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [459](bug-459-settings-differ.md): settings that must agree could differ, and `status` passed
 - [472](bug-472-console-lesser-faults.md): the console's lesser faults
 - [497](bug-497-half-of-the-votes.md): `status` passed although one region had half of the votes
+- [802](bug-802-new-node-needs-the-last-range.md): a new node was ready, and took no payment while the ledger's last range was down
+- [1032](bug-1032-old-command-says-try-again.md): after a finalization, an old command said to try again
 
 ## Memory and overload
 
@@ -450,6 +501,8 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [468](bug-468-class-total-by-date.md): an audit by prefix and business date timed out on a large class
 - [642](bug-642-oldest-first-at-a-split.md): a statement read oldest first takes about a hundred reads to pass a split in its account's history (open)
 - [469](bug-469-named-leg-currency.md): a leg that named a euro account, with no currency, was declined for good
+- [897](bug-897-sealed-retry-is-overloaded.md): behind a seal, a tenant's token made retries `overloaded` for good
+- [900](bug-900-ordered-batch-passes-a-fence.md): an ordered batch went on after `fenced`
 
 ## Ranges, leases, clocks and placement
 
@@ -531,3 +584,6 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [456](bug-456-small-messages.md): a slow reader of a stream lost its connection
 - [461](bug-461-addresses-with-spaces.md): spaces in a list of addresses turn failover off
 - [641](bug-641-seeds-without-money.md): over a third of the simulator's seeds moved no money
+- [1060](bug-1060-nested-refusal.md): one call of 40 KB, from a read-only token, aborted any node
+- [1061](bug-1061-long-lists.md): one refused call of 7 MiB took a node of 256 MiB to 422 MiB
+- [1062](bug-1062-declined-excerpt.md): an import's decline with an unchecked memo panicked the node that validated it
