@@ -145,9 +145,12 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [standby.md](standby.md): a standby as a restore that has not ended, and a restore that archives as it loads
 - [backup-by-nodes.md](backup-by-nodes.md): backups and restores as tasks for the nodes, resuming, and layers that cost what has changed
 - [fence.md](fence.md): how a final backup stops its cluster, so that a planned switch loses nothing
+- [choosing-a-backup.md](choosing-a-backup.md): which chain of a place is read, and when a place is refused
+- [import-gate.md](import-gate.md): keeping books shut while they are imported
 - [change-feed.md](change-feed.md): every commit in one order, with no log of its own
 - [digest.md](digest.md): a multiset hash of the feed, for auditors
 - [events.md](events.md): Kafka and webhooks, and a cursor that is kept under a name
+- [event-ids.md](event-ids.md): changing the ids of events that have been released
 - [pushed-feed.md](pushed-feed.md): a stream from each node, and a ceiling on each disk
 - [errors-for-operators.md](errors-for-operators.md): what the tools say with no majority, or with no `init`
 - [ordinary-mistakes.md](ordinary-mistakes.md): the order of legs, moments in the wrong unit, and misspelt parameters
@@ -171,7 +174,6 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [bugs/](bugs/README.md): one entry for each bug, by subject. The open ones are [the known issues](../README.md#known-issues)
 - [status.md](status.md): the state of the work, and what is open
 - [fixes.md](fixes.md): the fixes since 05fafd51, the tests that they changed, and their costs
-- [event-ids.md](event-ids.md): changing the ids of events that have been released
 - [testers.md](testers.md): what independent testers tried, and their leads
 - [patches/](patches): designs that were built and not adopted. Each names the commit that it applies to
 

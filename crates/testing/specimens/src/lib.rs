@@ -12,7 +12,7 @@
 //! ```
 //!
 //! The names of the type's variants are pinned too, so that the simulator can tell a later format's from them.
-//! Each test also decodes [`mutants`] of its specimens, and checks that no type contains itself without a bound.
+//! Each test also decodes [`mutants()`] of its specimens, and checks that no type contains itself without a bound.
 //! With `REFRESH_SPECIMENS` set, the files of formats that are still unreleased are written anew.
 //!
 //! Left out: what is encoded by hand, such as pages, locks and memos. The fixtures hold those.
