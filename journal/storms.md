@@ -31,21 +31,50 @@ The first two rows are from a tester's trial patch, which changed only the clien
 ## Wrong guesses
 
 - A second copy within the budget looked enough for a caller that hears nobody. But it would either send writes into a partition, and leave them in doubt, or resend all of them at the end of a hold. Hence the third point.
+- A write that had been held back was judged by the last write's time, which included the hold. Four transfers then failed as a hold ended. That time is now cut to 250 ms when a suspect is heard.
 - The simulator's first count of extra calls was 0.28 for one client. Those were the first copies of reads that had been held back.
 
 ## Measured
 
-The scripts are in `tests/faults/storms`. They ran on a debug build, at a load average of 140 to 170. *Extra calls* are probes, look-ups, resends and pings, for each request, in the worst 5 s.
+The scripts are in `tests/faults/storms`. They ran on a debug build, at a load average of 50 to 170. *Extra calls* are probes, look-ups, resends and pings, for each request, in the worst 5 s.
 
 | | Failed, on 7d3d3572 | Failed, now | Extra calls, now |
 |---|---|---|---|
 | `storm.py` | 77 to 100% | None | 0.067 |
-| `storm.py --share-nothing` | | 4 of 63,550, as the hold ended | 0.153 |
+| `storm.py --share-nothing` | | None | 0.155 |
+| `storm.py --clients 5000 --read-rate 30000 --room 0` | For 11 s or more | None | 0.34, from caches that were still cold |
 | `cold_start.py` | All | None | 0.016 |
+| `resend_loop.py` | 43 to 78% | None | Under 0.001 |
+
+In the simulator, with 25 clients that share only their link, a hold of 2 s cost 2.7 extra calls for each read and never ended. It now costs 0.09, or 0.14 with relays. One client's backlog went from 2.0 to 0.008. 3,000 seeds passed.
+
+A failover takes as long as it did. This is the longest wait of a payment in `crates/testing/sim/tests/failover.rs`, in simulated milliseconds, over twenty phases:
+
+| The leader | Before | Now |
+|---|---|---|
+| Is killed | 292 to 378 | 292 to 375 |
+| Is frozen | 320 to 373 | 322 to 373 |
+| Can be reached only by clients | 320 to 375 | 320 to 375 |
+| Loses power, with another zone | 315 to 378 | 319 to 374 |
+
+A router that uses only one node gives it up 600 ms after it froze, as before.
+
+Release builds ran alternately on a quiet machine of 32 cores, with five nodes at 300,000 transfers a second. Nothing failed.
+
+| | 7d3d3572 | Now |
+|---|---|---|
+| The nodes' CPU seconds, in a calm run | 120.3, 121.9, 120.3 | 121.8, 119.5, 122.1 |
+| The benchmark's | 39.9, 40.2, 39.9 | 39.7, 39.4, 41.9 |
+| The worst second's p99 after a kill, in ms | 391, 414, 524 | 383, 432, 387 |
+| After a pause | 381, 383, 381 | 432, 395, 434 |
+| After a pause, with uniform transfers, eight times | 377 to 444, median 415 | 369 to 410, median 395 |
+
+The first pauses look 50 ms worse. Under the standard mix much rests on which leases the paused node has, so the last row was run to tell, and shows no loss.
 
 ## What it costs, and what remains
 
 - While every answer is late, a node that has really stopped is left later, in proportion.
 - A caller that has heard nobody for seconds asks two nodes a second. So if its pings were lost, it can take a second longer to notice that the network is back.
 - In a cluster with no relays, a cold cache still costs a probe for each few routes. In the first 5 s of `storm.py`, before its hold, that is 0.44 for each request. Those probes are paid from the budget once the lag passes 500 ms.
+- A Rust client whose connection fails, or takes over 3 s to make, asks up to eight nodes for the members, as often as four times a second. No budget covers that.
 - Each of a gateway's tasks has its own connections, and so its own view and budget.

@@ -133,6 +133,9 @@ func (c *Client) converse() *Error {
 	ctx, hangUp := context.WithCancel(c.withHeaders(c.life))
 	channel := c.channels.borrow(c.streamNode.Load())
 	s := &stream{unanswered: map[uint64]*attempt{}, patience: &c.patience, hangUp: hangUp}
+	if c.left != nil {
+		go s.prove(ctx, channel)
+	}
 	if refusal := c.open(ctx, channel, s); refusal != nil {
 		hangUp()
 		c.channels.giveBack(channel)
@@ -222,25 +225,28 @@ type patience struct {
 	longer  time.Duration
 }
 
-func (p *patience) with(request *pb.StreamRequest) time.Duration {
+func (p *patience) with(request *pb.StreamRequest, isProven bool) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.retried[request] {
+	if isProven && p.retried[request] {
 		return p.longer
 	}
 	return p.usual
 }
 
-func (p *patience) extend(unanswered map[uint64]*attempt) {
+func (p *patience) extend(unanswered map[uint64]*attempt, isProven bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	retried, last := map[*pb.StreamRequest]bool{}, p.usual
+	retried, isAgain := map[*pb.StreamRequest]bool{}, false
 	for _, a := range unanswered {
-		if retried[a.request] = true; p.retried[a.request] {
-			last = p.longer
-		}
+		retried[a.request] = true
+		isAgain = isAgain || p.retried[a.request]
 	}
-	p.retried, p.longer = retried, 2*last
+	if p.retried = retried; !isAgain {
+		p.longer = 2 * p.usual
+	} else if isProven {
+		p.longer *= 2
+	}
 }
 
 // A stream is one call of LedgerStream.Exchange.
@@ -266,6 +272,19 @@ type stream struct {
 	// The watchdog has fired, and no useful answer has come since.
 	isOverdue    bool
 	isSuperseded bool
+	// Its node has answered a probe, so a silence may be that of a large message on a slow link.
+	isProven bool
+}
+
+func (s *stream) prove(ctx context.Context, channel *channel) {
+	if _, err := pb.NewLedgerClient(channel).GetPeriods(ctx, &pb.GetPeriodsRequest{}); err != nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isProven = true; s.awaited != nil && !s.isOverdue && ctx.Err() == nil {
+		s.restartWatchdog()
+	}
 }
 
 func (s *stream) run(queue <-chan *attempt) {
@@ -281,7 +300,7 @@ func (s *stream) run(queue <-chan *attempt) {
 	defer s.mutex.Unlock()
 	s.watchdog.Stop()
 	if s.isOverdue && len(s.unanswered) > 0 {
-		s.patience.extend(s.unanswered)
+		s.patience.extend(s.unanswered, s.isProven)
 	}
 	for _, a := range s.unanswered {
 		a.done <- result{problem: &Error{Code: ErrOutcomeUnknown.Code, Detail: "the stream ended: " + err.Error()}}
@@ -395,5 +414,5 @@ func (s *stream) restartWatchdog() {
 		s.oldestTag++
 	}
 	s.awaited = s.unanswered[s.oldestTag].request
-	s.watchdog.Reset(s.patience.with(s.awaited))
+	s.watchdog.Reset(s.patience.with(s.awaited, s.isProven))
 }

@@ -12,11 +12,11 @@ The stream's watchdog sees only whole messages, and allowed the same 3 s at ever
 
 ## Fix
 
-The requests that are taken from a silent node are allowed twice that silence at their next try, as unary calls already were. Other requests are allowed no more than before.
+The requests that are taken from a silent node are allowed twice that silence at their next try, as unary calls already were. Other requests are allowed no more than before, and nor is [a node that is cut off](bug-1280-patience-doubles-at-cut-off-nodes.md).
 
 ## Cost
 
-A request that meets two silent nodes in a row, each of which opens its stream, leaves the second after 6 s.
+If the second node stops just after it has answered its probe, it is left after 6 s.
 
 ## Test
 

@@ -40,6 +40,8 @@ interface Stream {
   isOpen: boolean;
   /** The watchdog has fired, and no useful answer has come since. */
   isOverdue: boolean;
+  /** Its node has answered a probe, so a silence may be that of a large message on a slow link. */
+  isProven?: boolean;
   unanswered: Map<bigint, Attempt>;
   /** Whether the node's last message of answers had a useful one. */
   isUseful: boolean;
@@ -254,6 +256,7 @@ export class Connection {
       isUseful: true,
     };
     this.stream = stream;
+    if (this.left || this.retried.size > 0) this.prove(stream);
     this.startWatchdog(stream);
     // Headers show that the node has taken the token, so a refusal leaves no request in doubt.
     rpc.on("metadata", (headers) => {
@@ -269,6 +272,24 @@ export class Connection {
     rpc.on("data", (message) => this.receive(stream, message));
     rpc.on("status", (status) => this.endStream(stream, fromStatus(status)));
     rpc.on("error", () => {}); // The status says why.
+  }
+
+  private prove(stream: Stream): void {
+    const options = { deadline: Date.now() + this.silenceTimeoutMs };
+    stream.channel.client.makeUnaryRequest(
+      PROBE_METHOD,
+      asIs,
+      asIs,
+      PROBE,
+      this.headers,
+      options,
+      (status) => {
+        stream.isProven = !status;
+        if (status || this.stream !== stream || !stream.isOpen || !stream.watchdog) return;
+        stopWatchdog(stream);
+        if (stream.unanswered.size > 0) this.startWatchdog(stream);
+      },
+    );
   }
 
   private endStream(stream: Stream, ending: TallyError): void {
@@ -313,8 +334,10 @@ export class Connection {
     if (stream.unanswered.size > 0) {
       // Each try gets longer than the last, so that a large message gets through a slow link in the end.
       const isAgain = [...this.retried].some((tag) => stream.unanswered.has(tag));
-      const lastMs = isAgain ? this.retriedTimeoutMs : this.silenceTimeoutMs;
-      this.retriedTimeoutMs = timeout(2 * lastMs, "silenceTimeoutMs");
+      if (!isAgain || stream.isProven) {
+        const lastMs = isAgain ? this.retriedTimeoutMs : this.silenceTimeoutMs;
+        this.retriedTimeoutMs = timeout(2 * lastMs, "silenceTimeoutMs");
+      }
       this.retried = new Set(stream.unanswered.keys());
     }
     this.endStream(stream, new TallyError("unavailable", `${stream.address} has stopped answering`));
@@ -335,7 +358,7 @@ export class Connection {
     if (stream.watchdog) return;
     stream.awaited = stream.unanswered.keys().next().value;
     const isRetried = stream.awaited !== undefined && this.retried.has(stream.awaited);
-    const timeoutMs = isRetried ? this.retriedTimeoutMs : this.silenceTimeoutMs;
+    const timeoutMs = isRetried && stream.isProven ? this.retriedTimeoutMs : this.silenceTimeoutMs;
     stream.watchdog = setTimeout(() => this.expire(stream), timeoutMs);
   }
 

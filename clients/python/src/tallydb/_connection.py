@@ -58,6 +58,8 @@ class _Stream:
     is_open: bool = False
     # It has been silent for too long, and takes no more requests.
     is_left: bool = False
+    # Its node has answered a probe, so a silence may be that of a large message on a slow link.
+    is_proven: bool = False
     ending: Error | None = None
     unanswered: OrderedDict[int, tuple[Call[Any], OnResult]] = field(default_factory=OrderedDict)
     # Since when the node has owed us its headers, or a useful answer to the awaited request.
@@ -255,6 +257,8 @@ class Connection:
         exchange: Any = stream.channel.calls.stream_stream(
             "/tallydb.v1.LedgerStream/Exchange", response_deserializer=StreamAnswers.FromString
         )
+        if self._left or self._retried:
+            self._prove(stream)
         stream.rpc = exchange(self._batches(stream), metadata=self._headers)
         threading.Thread(
             target=self._receive, args=(stream, stream.rpc), name="tallydb-receive", daemon=True
@@ -278,8 +282,16 @@ class Connection:
                 self._fail_waiting(ending)
                 self._end_left()
 
+    def _prove(self, stream: _Stream) -> None:
+        def finish(rpc: Any) -> None:
+            stream.is_proven = rpc.code() == grpc.StatusCode.OK
+
+        probe: Any = stream.channel.calls.unary_unary(PROBE_METHOD)
+        probe.future(b"", timeout=self._silence_timeout, metadata=self._headers).add_done_callback(finish)
+
     def _time_left(self, stream: _Stream) -> float:
-        timeout = self._retried_timeout if stream.awaited in self._retried else self._silence_timeout
+        is_patient = stream.is_proven and stream.awaited in self._retried
+        timeout = self._retried_timeout if is_patient else self._silence_timeout
         return timeout if stream.silent_since is None else stream.silent_since + timeout - time.monotonic()
 
     def _end_left(self) -> None:
@@ -288,8 +300,10 @@ class Connection:
             return
         if left.ending is None and left.unanswered:
             # Each try gets longer than the last, so that a large message gets through a slow link in the end.
-            is_again = not self._retried.isdisjoint(left.unanswered)
-            self._retried_timeout = 2 * (self._retried_timeout if is_again else self._silence_timeout)
+            if self._retried.isdisjoint(left.unanswered):
+                self._retried_timeout = 2 * self._silence_timeout
+            elif left.is_proven:
+                self._retried_timeout *= 2
             self._retried = set(left.unanswered)
         self._end(left)
 

@@ -288,6 +288,9 @@ final class Connection {
     /** The watchdog has fired, and no useful answer has come since. */
     boolean isOverdue;
 
+    /** Its node has answered a probe, so a silence may be that of a large message. */
+    boolean isProven;
+
     /** Whether the node's last message of answers had a useful one. */
     boolean isUseful = true;
 
@@ -298,9 +301,22 @@ final class Connection {
     long awaited;
 
     void start() {
+      if (left != null || !retried.isEmpty()) prove();
       var options = CallOptions.DEFAULT.withExecutor(loop);
       rpc = nodes.start(channel, MethodType.BIDI_STREAMING, "LedgerStream/Exchange", options, this);
       startWatchdog();
+    }
+
+    private void prove() {
+      var probe = new UnaryCall<byte[]>(Function.identity());
+      probe.start(channel, PROBE_METHOD, new byte[0], silenceNanos);
+      probe.result.thenRun(
+          () -> {
+            isProven = true;
+            if (stream != this || !isOpen || watchdog == null) return;
+            stopWatchdog();
+            if (!unanswered.isEmpty()) startWatchdog();
+          });
     }
 
     /** Headers show that the node has taken the token, so a refusal leaves no request in doubt. */
@@ -396,7 +412,7 @@ final class Connection {
       if (!unanswered.isEmpty()) {
         // Each try gets longer than the last, so that a large message gets through a slow link.
         boolean isAgain = !Collections.disjoint(retried, unanswered.keySet());
-        retriedNanos = 2 * (isAgain ? retriedNanos : silenceNanos);
+        if (!isAgain || isProven) retriedNanos = 2 * (isAgain ? retriedNanos : silenceNanos);
         retried = Set.copyOf(unanswered.keySet());
       }
       end(new TallyException(Code.UNAVAILABLE, address + " has stopped answering"));
@@ -417,7 +433,7 @@ final class Connection {
     private void startWatchdog() {
       if (watchdog != null) return;
       if (!unanswered.isEmpty()) awaited = unanswered.keySet().iterator().next();
-      long nanos = isOpen && retried.contains(awaited) ? retriedNanos : silenceNanos;
+      long nanos = isProven && retried.contains(awaited) ? retriedNanos : silenceNanos;
       watchdog = loop.schedule(this::expire, nanos, NANOSECONDS);
     }
 
