@@ -378,6 +378,7 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [972](bug-972-resends-keep-a-backlog.md): one client's resends make a backlog of two seconds permanent
 - [973](bug-973-sound-relays-are-blamed.md): one slow range makes callers leave every sound relay
 - [991](bug-991-statement-from-an-older-node.md): a library took an older node's answer to another question
+- [1280](bug-1280-patience-doubles-at-cut-off-nodes.md): a library's patience doubles at each cut-off node
 
 ## The console, `status` and the commands
 

@@ -1,6 +1,7 @@
 """An application has taken this release's libraries before its cluster, of 2fc6029d (TALLYDB_FORMAT_11), is upgraded.
 
-Are December's statement and a trial balance right, or refused? Do payments go on? With --control the cluster is of this release.
+Are December's statement and a trial balance right, or refused? Do payments go on? With --control the cluster is of
+this release.
 """
 
 import lab as labs
@@ -36,7 +37,9 @@ with labs.Lab("--nodes", 1, "--zones", 1, "--memory-mib", 256) as lab:
     lab.ok("/v1/accounts", {"id": 2, "name": "wallet/bob"})
     lab.ok("/v1/transfers", transfer("november", 1, 2, 100, effective_at="2024-11-15"))
     lab.ok("/v1/transfers", transfer("december", 1, 2, 7, effective_at="2024-12-15"))
-    lab.ok("/v1/transfers", transfer("refund", 2, 1, 2, effective_at="2024-12-16", reverses={"payer": 1, "id": "december"}))
+    lab.ok(
+        "/v1/transfers", transfer("refund", 2, 1, 2, effective_at="2024-12-16", reverses={"payer": 1, "id": "december"})
+    )
     results = each_library(problems)
 if wrong := {name: found for name, found in results.items() if found}:
     broken(wrong)
