@@ -91,7 +91,10 @@ fn compare_newest(kind: &str, name: &str, text: &str) {
 fn specimens<T: Serialize + DeserializeOwned>(name: &str) -> String {
     let (values, variants, nested) = generator::values::<T>();
     for branch in nested {
-        assert!(NESTED.iter().any(|it| branch.ends_with(it)), "deep nesting of {branch} could overflow a stack");
+        assert!(
+            NESTED.iter().any(|it| branch.ends_with(it)),
+            "deep nesting of {branch} could overflow a stack"
+        );
     }
     for value in &values {
         for mutant in mutants(&wire::encode(value)).take(MUTANTS) {
