@@ -4,13 +4,20 @@ receiver. No id may stand for two events, and an event that several see whole ha
 With --control, each payment stays within one span.
 """
 
-from lab import Lab, holds
+from lab import Lab, holds, transfer
 from sinks import SMALL, Feeder, Receiver, expect, first_arrivals
 from steps import CONTROL
 from tenants import add_tenants, trade
 
 with Lab(*SMALL, "--secure") as lab:
     trade(lab, "first", is_shared=not CONTROL)
+    if not CONTROL:
+        # The first tenant is the payer, and sees all of the capture `inside`.
+        legs = [{"account": account, "amount": amount} for account, amount in [(100, -3), (200, -4), (101, 7)]]
+        lab.ok("/v1/holds", {"id": "split", "legs": legs, "expires_in_ms": 600_000})
+        inside = {"id": "inside", "legs": transfer("", 100, 101, 1)["legs"], "final": False}
+        lab.ok("/v1/accounts/100/holds/split/capture", inside)
+        lab.ok("/v1/accounts/100/holds/split/capture", {})
     sink, tokens = Receiver(), ["auditor", *add_tenants(lab)]
     for token in tokens:
         Feeder(lab, sink.url, "changes", "--once", token=token).ends()
