@@ -355,3 +355,26 @@ A language model that wrote none of these changes read git's diff since 4bfc0079
 
 The same reader checked the last change of the section above, to `tests/runbook/lost-majority.sh`. The old test was wrong, since it used a node that rightly stays decommissioned.
 The new one keeps every check and adds four. Its other edits follow the page's headings, and a heading that matches nothing still fails.
+
+## Since 7d3d3572
+
+Most of these changed because a command now refuses what it used to guess.
+
+| Test | Change |
+|---|---|
+| `backups/standby.py`, `handover.py`, `backup_under_faults.py`, `ports/backup/standby.rs` and `layers.rs`, `benchmarks/standby.py` | A promotion with no final backup, or a restore beside a claimed folder, must first refuse. The test goes on with the offered moment, and checks that it is the expected one |
+| The scripts of bugs 703, 890 to 894, 896, 898, 899, 901, 990, 1011 and 1012 | None holds on a refusal any more. Each opens the books, and checks the balances or the rows |
+| The scripts of bugs 996 and 1017 | They expect refusals. The second then finishes the import, and checks the balance |
+| The script of bug 1010 | It no longer reads the runbook. It adds a new customer, older numbers, a switch and an upgrade |
+| `reopened_under_another_number.py`; `follower_ends.py` and `restore_unarchives.py` | Their set-up gives `--no-tokens`, or `--allow-empty-place` |
+| `ports/moving_in`, and three scripts in `imports/` | They watched half an import by the feed, which is now refused. They use a digest, the action log or a backup's count |
+| `events/histories.py` | A new name that waited on a blank cluster must exit with 3, and then get every event from the offered cursor |
+| `status_fails_and_says_why_until_an_interrupted_restore_is_finished` | Afterwards `status` must not say "unfinished". The word was "restore", which a new note has |
+| `a_secure_node_wants_tls_and_a_live_token_that_may_audit` | A revoked token's session ends, so its error is FATAL |
+| `a_cold_caller_waits_for_no_route…` | It expects one page of routes for 199 requests, and not two. The fixed pace was bug 971 |
+| The test of postgres_fdw | Its database sorts as English does, and it compares each answer with local copies of the tables |
+| The libraries' stand-in servers | They name a history in every reply, and a statement's currency, as real nodes do |
+| `lab/recover.rs`, and five scripts that use `claims_every_commit` | A plan's sentence now states its condition |
+| `a_salvage_that_is_interrupted_costs_no_vote`; `conversion_power_cut.py` | They interrupt the steps of a replacement in place, where the log used to be renamed |
+
+Testers (models) who wrote none of these changes read them. They found two weaker: the test of `status`, slightly, and the part `rivals` of `standby.py`.

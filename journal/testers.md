@@ -1,8 +1,28 @@
 # The testers' reports, and their leads
 
-These are of the builds from 05fafd51 to 2fc6029d. All testers are language models. [The status](status.md) has the later ones.
+All testers are language models.
 
-## The latest testers
+## Since 7d3d3572
+
+| Part | Build | Finds | What was sound |
+|---|---|---|---|
+| Clients' records against the promises | 7d3d3572 | Bugs 1200 to 1202 | 164,372 calls in 12 runs on 5 to 7 nodes, through 185 faults. The checker caught a payment that was lost on purpose |
+| Clients, SQL and imports | 7d3d3572 | Bugs 1220 to 1224 | Six random books read through every interface, three exports imported and compared, and about 290 queries against PostgreSQL |
+| The operator's tools | 7d3d3572 | Bugs 1240 to 1242 | |
+| The fixes of backups, promotions and restores | a39abe81 | Bugs 1260 to 1265. The fixes had brought in 1263 and 1264 | |
+
+Their leads:
+
+- After faults at a round trip of 300 ms, the feed once gave no first page of 5,000 in 90 s. The logs were not kept. Bug 850 may be the cause.
+- By reading, a tenant's list by prefix passes over other tenants' names with no bound on time.
+- An export fails to import, at `insufficient_funds`, if the new cluster's clock is 48 hours behind the old one's: a hold that had expired is in force again.
+- SQL refuses `amount>-100` with no space, `FETCH FIRST` and `SELECT id, id`. An empty text as a boolean parameter is `false`, where PostgreSQL fails.
+- An import refuses `null` for `tags` or `legs`, and an offset such as `+0100`.
+- A forced debit of a tenant's account is missing from its action log if a lower account is debited too.
+- By reading, Go and Java send a credit limit of 0 in every opening, and Python and TypeScript send none.
+- Not tried: gRPC, streams and users' keys with tenants, lying clocks, midnights, proxies and poolers.
+
+## From 05fafd51 to 2fc6029d
 
 Most found new bugs, so the list above is not complete.
 
