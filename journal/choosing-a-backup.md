@@ -27,6 +27,8 @@ So it would have called a place forked in which a moved cluster had gone on with
 | Load a salvage only up to its cut | That drops the commits that bug 253's fix saved. Printing the cut is enough |
 | Have each manifest name what it was compared with, so that readers need only the newest | Two writers can race, and the last release's manifests would still all have to be read |
 
+One backup is saved though it lacks something: that of a cluster which runs on beside a descendant, in its own place. Otherwise [a rehearsal takes that place](bugs/bug-1263-rehearsal-takes-the-place.md).
+
 It costs a read of every manifest, 64 at once, for a restore, for a promotion, and twice for a backup. `--follow` makes 17,280 a day. It pays that once an hour, and one listing for each layer.
 
 A manifest that cannot be read cannot be compared. If it is later than the choice, or than a final backup's seal, readers refuse. If it is older, they warn, or no full backup could replace a damaged one.
@@ -44,7 +46,8 @@ A promotion opens only from a final backup, or at the moment that `--at` names. 
 
 That rule alone would have refused a restore whenever `--follow` happened to have a layer under way. So readers wait up to 10 s for such a layer, and `--follow` marks its last one as failed when it is stopped.
 
-What is to be sent again begins at the restored moment, or at a gap's start if nothing has been written since that gap: its loss cannot have been sent again yet.
+What is to be sent again begins at the restored moment, or at the start of the first gap whose sending again was not over by then. A manifest lists the moments at which it was ended.
+The first design took any write after the gap for that, and was [always wrong](bugs/bug-1262-unmended-loss-is-forgotten.md). It also took "final" from one manifest, though [the place can show a successor](bugs/bug-1260-final-behind-a-successor.md).
 
 ## What a standby notes
 

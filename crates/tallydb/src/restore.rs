@@ -117,6 +117,10 @@ fn report_promotion(promoted: Promoted, is_partial: bool, output: Output) -> any
                 .into()
         }
         (_, None) => "The last backup was final: the source is fenced, and nothing is lost.".into(),
+        (Some(true), Some(after)) => format!(
+            "The last backup was final, but the source had not finished sending again after an earlier loss. {}",
+            send_again::rule(after)
+        ),
         (_, Some(after)) => {
             format!("The last backup was not final. {}", send_again::after_restore(after))
         }

@@ -78,6 +78,8 @@ pub struct Series<'a> {
     sealed_at: Option<Timestamp>,
     /// Whether the last gap of the books is a recovery's.
     is_recovered: bool,
+    /// Whether the cluster takes writes, and is meant to go on doing so.
+    runs_on: bool,
     base: Option<Base>,
     interrupted: Option<Plan>,
     /// The full backup at the bottom, once all files from there up have been seen.
@@ -117,6 +119,7 @@ impl<'a> Series<'a> {
             let restored = ranges.first().map(|range| range.unfenced());
             restored != Some(Contents::Restored { backup: gap.intact_through, began: books.began })
         });
+        let runs_on = kind != Kind::Final && sealed_at.is_none() && salvage.is_none();
         let mut series = Self {
             nodes: Nodes::new(&client),
             client,
@@ -126,6 +129,7 @@ impl<'a> Series<'a> {
             cut: salvage.map(|it| it.whole_through.max(books.began)),
             sealed_at: None,
             is_recovered,
+            runs_on,
             books,
             base: None,
             interrupted: None,
@@ -134,7 +138,7 @@ impl<'a> Series<'a> {
             is_place_noted: false,
         };
         series.refuse_emptied(&catalog).await?;
-        let below = base::choose(repository, &catalog, &series.books, kind).await?;
+        let below = base::choose(repository, &catalog, &series.books, kind, runs_on).await?;
         series.base = below.as_ref().map(Base::of);
         series.interrupted = Plan::interrupted(repository, &catalog, &series.purpose()).await?;
         if let Some(at) = sealed_at.filter(|_| salvage.is_none()) {
@@ -268,11 +272,21 @@ impl<'a> Series<'a> {
     async fn check_place(&self, manifest: &Arc<Manifest>) -> Result<Timestamp> {
         let repository = self.repository;
         let next = Manifest { base: manifest.base, ..Manifest::of_next(&self.books) };
+        let admit = |catalog: &Catalog| {
+            let written = self.runs_on.then(|| manifest.written_through());
+            if let Some(other) = catalog.admit(&next, written)? {
+                self.progress.note(&format!(
+                    "warning: backup {other} there is of a cluster that came from this one, and both have gone on. \
+                     A restore must be told which to take, and a standby waits, until one's backups are moved away"
+                ));
+            }
+            Result::Ok(())
+        };
         // An empty backup keeps no other books out of the place.
         let is_first = |base: &Base| base.top.is_empty() && !manifest.is_empty();
         let below = manifest.base.filter(|_| !self.base.as_ref().is_some_and(is_first));
         if let Some((full, base)) = self.checked_from.zip(below) {
-            Catalog::since(repository, base).await?.admit(&next)?;
+            admit(&Catalog::since(repository, base).await?)?;
             repository.expect(&Manifest::name(full)).await?;
             repository.expect(&Manifest::name(base)).await?;
             repository.glance_at(manifest.parts().collect()).await?;
@@ -280,7 +294,7 @@ impl<'a> Series<'a> {
         }
         let catalog = Catalog::read(repository).await?;
         let chain = catalog.chain_under(manifest)?;
-        catalog.admit(&next)?;
+        admit(&catalog)?;
         repository.glance_at(chain.parts().collect()).await?;
         for below in chain.0.iter().filter(|it| it.timestamp != manifest.timestamp) {
             let own = below.parts().filter(|it| it.archived.is_none()).map(|it| it.name.clone());

@@ -2,6 +2,8 @@
 //!
 //! **A backup is saved, or chosen by default, only if it [contains](Manifest::contains) every other in its place.** If
 //! none does, the histories there have forked, and the operator chooses. Nothing here goes by which is newest.
+//!
+//! The one exception is a cluster that runs on beside a copy of itself. It [keeps its place](Catalog::admit), so that the fork shows.
 
 #[cfg(test)]
 mod tests;
@@ -22,6 +24,7 @@ use crate::{
     chain::{Chain, Line},
     claim::Folder,
     damaged,
+    lineage::Origin,
     manifest::Manifest,
     repository::PARALLEL_REQUESTS,
 };
@@ -48,6 +51,14 @@ pub struct Catalog {
 pub enum Patience {
     Waits,
     None,
+}
+
+/// For a look whose notes nobody needs.
+struct Silent;
+
+impl Progress for Silent {
+    fn begin(&self, _: &'static str, _: u64) {}
+    fn advance(&self, _: u64, _: u64) {}
 }
 
 /// No backup up to this moment has anything that a standby needs, whose first range has these contents.
@@ -134,7 +145,7 @@ impl Catalog {
         };
         let (mut tried, mut fork) = (BTreeSet::new(), None);
         for top in candidates.into_iter().filter(|it| tried.insert((&it.cluster, it.began))) {
-            match self.lacked_by(top, at) {
+            match self.lacked_by(top, at).first() {
                 Some(other) => _ = fork.get_or_insert((top.timestamp, other.timestamp)),
                 None => return Ok(top),
             }
@@ -147,8 +158,13 @@ impl Catalog {
     }
 
     /// Fails unless a cluster's `next` backup will contain all that are there.
-    pub fn admit(&self, next: &Manifest) -> Result<()> {
-        match self.lacked_by(next, None) {
+    ///
+    /// A cluster that has backups there need not contain a descendant's, if it is unfenced and has `written` since that left it.
+    /// Nothing tells a successor from a rehearsal, and a refusal would leave the rehearsal to be chosen. Returns the newest such backup.
+    pub fn admit(&self, next: &Manifest, written: Option<Timestamp>) -> Result<Option<Timestamp>> {
+        let written = written.filter(|_| self.saved.values().any(|it| it.has_history_of(next)));
+        let lacked = self.lacked_by(next, None);
+        match lacked.iter().find(|it| !written.is_some_and(|at| it.left_before(next, at))) {
             Some(other) if other.began == next.began => {
                 return Err(Error::WouldHide(other.timestamp));
             }
@@ -165,12 +181,12 @@ impl Catalog {
                 _ => {}
             }
         }
-        Ok(())
+        Ok(lacked.first().map(|it| it.timestamp))
     }
 
-    /// The newest backup that may have a write which `top` lacks. With `at`, only the writes up to that moment count, and
+    /// The backups that may have a write which `top` lacks, newest first. With `at`, only the writes up to that moment count, and
     /// only the backups that reach it or that have gone on from `top`.
-    fn lacked_by(&self, top: &Manifest, at: Option<Timestamp>) -> Option<&Arc<Manifest>> {
+    fn lacked_by(&self, top: &Manifest, at: Option<Timestamp>) -> Vec<&Arc<Manifest>> {
         let all = self.saved.values().rev();
         // A layer on a backup of another history was saved only because their checksums agreed. That proves more than
         // a recovery's gap does, which may begin before the last write that it kept.
@@ -187,7 +203,9 @@ impl Catalog {
             at.is_none_or(|at| other.timestamp >= at || other.contains(top, Timestamp::MAX))
         };
         let at = at.unwrap_or(Timestamp::MAX);
-        all.filter(counts).find(|other| !contained.iter().any(|it| it.contains(other, at)))
+        all.filter(counts)
+            .filter(|other| !contained.iter().any(|it| it.contains(other, at)))
+            .collect()
     }
 
     /// Why the backup `top`, which contains all that can be read, may yet lack something that was saved there.
@@ -198,23 +216,36 @@ impl Catalog {
         patience: Patience,
         progress: &dyn Progress,
     ) -> Result<Vec<String>> {
-        let (mut doubts, after) = (Vec::new(), top.successors_come_after());
+        let moments = (top.timestamp, top.successors_come_after());
+        let doubts = self.doubts_after(repository, moments, patience, progress).await?;
+        Ok(doubts.into_iter().map(|(_, why)| why).collect())
+    }
+
+    /// The same for the backup `top`, whose successors come `after` a moment, with the folder of each doubt.
+    async fn doubts_after(
+        &self,
+        repository: &Repository,
+        (top, after): (Timestamp, Timestamp),
+        patience: Patience,
+        progress: &dyn Progress,
+    ) -> Result<Vec<(Timestamp, String)>> {
+        let mut doubts = Vec::new();
         for (&backup, error) in &self.unreadable {
             let error = unreadable(backup, error);
             if backup > after {
-                doubts.push(error.to_string());
+                doubts.push((backup, error.to_string()));
             } else {
                 progress.note(&format!("warning: an older backup cannot be compared: {error}"));
             }
         }
-        for backup in self.salvages.keys().filter(|it| **it > top.timestamp) {
-            doubts.push(format!(
-                "backup {backup} is of a shut cluster, so only a plain restore takes it"
-            ));
+        for &backup in self.salvages.keys().filter(|it| **it > top) {
+            let why =
+                format!("backup {backup} is of a shut cluster, so only a plain restore takes it");
+            doubts.push((backup, why));
         }
         let began = Instant::now();
         for &backup in self.unfinished.iter().filter(|it| **it > after) {
-            let is_later = backup > top.timestamp;
+            let is_later = backup > top;
             let may_wait = is_later && patience == Patience::Waits;
             let mut folder = repository.look_into(backup).await?;
             while may_wait
@@ -231,21 +262,58 @@ impl Catalog {
                 // Any try at a final backup that was killed leaves such a folder.
                 Folder::Claimed { .. } if !is_later => {}
                 Folder::Claimed { .. } | Folder::Unclaimed => {
-                    doubts.push(Error::Unfinished(backup).to_string());
+                    doubts.push((backup, Error::Unfinished(backup).to_string()));
                 }
             }
         }
         Ok(doubts)
     }
 
-    /// Whether a later backup than this moment was saved, and its manifest is now missing or cannot be read.
-    pub async fn has_lost_one(&self, repository: &Repository, after: Timestamp) -> Result<bool> {
+    /// What is left of the `origin` of books as of a moment, beside all else that is in the place. They are not final if
+    /// another cluster has gone on from them, or may have.
+    pub async fn confirm(
+        &self,
+        repository: &Repository,
+        at: Timestamp,
+        mut origin: Origin,
+    ) -> Result<Origin> {
+        let mut last_shared = self.successor_opened(&origin).map(Timestamp::previous);
+        if origin.is_final {
+            let after = self.saved.get(&at).map_or(at, |it| it.successors_come_after());
+            let doubts = self.doubts_after(repository, (at, after), Patience::None, &Silent);
+            // A standby knows the backup that it has loaded, whatever has become of its manifest.
+            if doubts.await?.iter().any(|(backup, _)| *backup != at) {
+                last_shared = last_shared.into_iter().chain([after]).min();
+            }
+        }
+        origin.is_final &= last_shared.is_none();
+        let earlier = last_shared.filter(|it| *it < at);
+        origin.unmended_from = origin.unmended_from.into_iter().chain(earlier).min();
+        Ok(origin)
+    }
+
+    /// When the first cluster opened that has gone on from the one of this `origin`, and has a backup here.
+    fn successor_opened(&self, origin: &Origin) -> Option<Timestamp> {
+        self.saved.values().chain(self.salvages.values()).filter_map(|it| origin.left_by(it)).min()
+    }
+
+    /// Whether other tokens than those of a cluster's `newest` backup were saved since: by a successor, or in a manifest
+    /// that is now missing or cannot be read.
+    pub async fn outdates(&self, repository: &Repository, newest: &Manifest) -> Result<bool> {
+        let (at, after) = (newest.timestamp, newest.successors_come_after());
         for &backup in self.unfinished.iter().filter(|it| **it > after) {
-            if repository.look_into(backup).await? == Folder::Unclaimed {
+            let is_lost = match repository.look_into(backup).await? {
+                Folder::NotSaved => false,
+                // Most disasters leave one. Where claims are deleted, its backup was never complete.
+                Folder::Claimed { .. } => backup > at && repository.keeps_claim(at).await?,
+                Folder::Unclaimed => true,
+            };
+            if is_lost {
                 return Ok(true);
             }
         }
-        Ok(self.refuse_unreadable(after).is_err())
+        let has_successor = self.successor_opened(&newest.origin(at)).is_some();
+        Ok(has_successor || self.refuse_unreadable(after).is_err())
     }
 
     /// The backups on the way to `top`, which need not be in the repository yet.

@@ -167,6 +167,11 @@ impl Repository {
         })
     }
 
+    /// Whether a saved backup's claim is still there, as all are in a store that refuses deletions.
+    pub(crate) async fn keeps_claim(&self, backup: Timestamp) -> Result<bool> {
+        Ok(files_in(&self.bucket, backup).await?.keys().any(|name| name.contains(CLAIM)))
+    }
+
     /// The files that a killed process left in a directory as `NAME#1`, which the store does not list:
     /// the name that each was to get, and its path.
     fn half_written(&self, backup: Timestamp) -> impl Iterator<Item = (String, PathBuf)> {

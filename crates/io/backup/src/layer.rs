@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::TryFutureExt;
 use tally_client::{Error as ClusterError, Expected, History, Via, with_retries};
+use tally_ledger::{SentAgain, keys};
 use tally_types::{COLLECTED_PREFIX, Key, Position, ScanKind, Scanned, Span, Timestamp};
 
 use crate::{
@@ -108,6 +109,7 @@ impl Layer<'_> {
         let last_write = holdings.last_write;
         let last_write =
             last_write.map(|(timestamp, key)| LastWrite { timestamp, key: hex::encode(&*key) });
+        let sent_again = self.sent_again().await?;
         // It is asked for last, since an upgrade may have been finalized meanwhile.
         let format = self.scheduler.nodes.format(self.scheduler.client).await?;
         Ok(Manifest {
@@ -125,7 +127,26 @@ impl Layer<'_> {
             rows_continue,
             is_final: self.is_final,
             tokens: None,
+            sent_again: if format < SentAgain::FORMAT { Vec::new() } else { sent_again },
         })
+    }
+
+    /// When the row [`SentAgain`] was written, in this layer or below.
+    async fn sent_again(&self) -> Result<Vec<Timestamp>> {
+        let Some(first) = self.books.gaps.first() else { return Ok(Vec::new()) };
+        let mut moments = self.base.map_or(Vec::new(), |base| base.top.sent_again.clone());
+        let (key, after) = (keys::sent_again(), self.after().max(first.intact_through));
+        if after >= self.at {
+            return Ok(moments);
+        }
+        let span =
+            Span { start: Position::of(key.clone()), end: Position { key, at: Timestamp::ZERO } };
+        let kind = ScanKind::Versions(after);
+        for page in cluster::pages(self.scheduler.client, span, self.at, kind).await? {
+            let Scanned::Versions(versions) = page else { return Err(Error::UNINTELLIGIBLE) };
+            moments.extend(versions.iter().map(|(_, version)| version.head.written));
+        }
+        Ok(moments)
     }
 
     /// The layers below have all history up to here.

@@ -4,6 +4,7 @@
 //! manifests tell: a history has all that its parent wrote up to the start of their gap.
 
 use serde::{Deserialize, Serialize};
+use tally_ledger::SentAgain;
 use tally_types::{Gap, NameHash, Timestamp};
 
 use crate::manifest::Manifest;
@@ -20,9 +21,10 @@ pub struct Origin {
     pub format: u8,
     /// The gaps of that cluster's history.
     pub gaps: Vec<Gap>,
-    /// Whether that cluster was fenced for good, and committed nothing later.
+    /// Whether that cluster was fenced for good and committed nothing later, and no other is known to have gone on from it.
     pub is_final: bool,
-    /// The start of a gap, if nothing has been written since that gap. What it lost has then not been sent again.
+    /// An earlier moment after which they may lack writes: the start of a gap whose loss had yet to be sent again, or the
+    /// last moment before a successor opened.
     pub unmended_from: Option<Timestamp>,
 }
 
@@ -38,20 +40,40 @@ impl Origin {
 
     /// The moment after which such books may lack acknowledged writes, unless they have them all.
     pub(crate) fn lacks_after(&self, at: Timestamp) -> Option<Timestamp> {
-        (!self.is_final).then(|| self.unmended_from.unwrap_or(at))
+        self.unmended_from.or((!self.is_final).then_some(at))
+    }
+
+    /// When the history of a `backup` opened to writes, if it has gone on from that cluster's.
+    pub(crate) fn left_by(&self, backup: &Manifest) -> Option<Timestamp> {
+        let parent = NameHash::of(&self.cluster);
+        // An ancestor may have had the same name.
+        let is_later = |gap: &Gap| self.gaps.iter().all(|own| own.resumed < gap.resumed);
+        let gaps = backup.gaps.iter().filter(|gap| gap.parent == parent && is_later(gap));
+        gaps.map(|gap| gap.resumed).filter(|resumed| *resumed < Timestamp::MAX).min()
     }
 }
 
 impl Manifest {
+    /// As far as this one manifest tells.
     pub fn origin(&self, at: Timestamp) -> Origin {
-        let written = self.written_through().min(at);
-        let unmended = self.gaps.iter().filter(|it| it.intact_through < at && written < it.resumed);
+        let ends = self.sent_again.iter().copied().filter(|it| *it <= at);
+        // Earlier formats do not say. Of those it is known only that nothing was sent again if nothing was written.
+        let is_earlier = self.format < SentAgain::FORMAT;
+        let ended = if is_earlier {
+            self.written_through().min(at)
+        } else {
+            ends.max().unwrap_or_default()
+        };
+        let unmended = self.gaps.iter().filter(|it| it.intact_through < at && ended < it.resumed);
+        let unmended_from = unmended.map(|gap| gap.intact_through).min();
+        // Format 13 called a backup final though its cluster had been recovered behind the fence.
+        let is_false = is_earlier && unmended_from.is_some();
         Origin {
             cluster: self.cluster.clone().unwrap_or_default(),
             format: self.format,
             gaps: self.gaps.clone(),
-            is_final: self.is_final && at == self.timestamp,
-            unmended_from: unmended.map(|gap| gap.intact_through).min(),
+            is_final: self.is_final && at == self.timestamp && !is_false,
+            unmended_from,
         }
     }
 
@@ -113,6 +135,12 @@ impl Manifest {
             Some(gap) => other.timestamp < gap.resumed,
             None => other.gap_from(self).is_none() && self.contains(other, Timestamp::MAX),
         }
+    }
+
+    /// Whether it descends from the `ancestor`, but left that before a write of this moment.
+    pub fn left_before(&self, ancestor: &Self, written: Timestamp) -> bool {
+        self.began == ancestor.began
+            && self.gap_from(ancestor).is_some_and(|gap| gap.intact_through < written)
     }
 
     /// The gap at which its history left the `ancestor`'s, if that is one.

@@ -46,6 +46,9 @@ pub struct Manifest {
     /// `None` if the directory did not answer, and before format 13.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tokens: Option<String>,
+    /// The moments at which [sending again](tally_ledger::SentAgain) was ended, each for all gaps before it. From format 14 on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sent_again: Vec<Timestamp>,
 }
 
 /// What a later layer looks for in its cluster, to tell cheaply that it has the same history.
@@ -173,6 +176,7 @@ fn no_flipped_bit_in_a_manifest_goes_unnoticed() {
         rows_continue: false,
         is_final: true,
         tokens: Some("0000".into()),
+        sent_again: vec![timestamp],
     };
     let whole = manifest.encode();
     assert!(Manifest::decode(timestamp, &whole).is_ok());

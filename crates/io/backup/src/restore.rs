@@ -29,14 +29,16 @@ pub async fn restore(
     progress: &dyn Progress,
 ) -> Result<Summary> {
     repository.reach().await?;
-    let (chain, chain_id) = choose(client, repository, target.at, progress).await?;
+    let catalog = Catalog::read(repository).await?;
+    let (chain, chain_id) = choose(client, (repository, &catalog), target.at, progress).await?;
     let (top, purpose) = (chain.top(), RestorePurpose::OneMoment);
     let at = target.at.unwrap_or(top.timestamp);
+    let origin = catalog.confirm(repository, at, top.origin(at)).await?;
+    drop(catalog);
     let goal = Goal { chain: &chain, chain_id, at, purpose, allow_no_keys: target.allow_no_keys };
     let mut loader = Loader::new(client, repository, progress).await?;
     let reached = reached(&loader, &goal).await?;
     let loaded = loader.load(reached, &goal).await?;
-    let origin = top.origin(at);
     loader.open(at, top.began, &origin).await?;
 
     let (items, archived_items, bytes) = Part::totals(chain.parts());
@@ -62,11 +64,10 @@ pub async fn restore(
 /// newer backups have come, and never takes up one that was begun for an older, chosen moment.
 async fn choose(
     client: &Client,
-    repository: &Repository,
+    (repository, catalog): (&Repository, &Catalog),
     at: Option<Timestamp>,
     progress: &dyn Progress,
 ) -> Result<(Chain, u64)> {
-    let catalog = Catalog::read(repository).await?;
     let ranges = with_retries(|| client.range_contents()).await?;
     let begun = ranges.into_iter().find_map(Contents::shut_for);
     if let Some((backup, id)) = begun
@@ -85,7 +86,8 @@ async fn choose(
         let reasons = catalog.doubts(repository, top, Patience::Waits, progress).await?;
         if !reasons.is_empty() {
             let (at, asks_about_tokens) = (top.timestamp, false);
-            let lacks_after = top.origin(at).lacks_after(at);
+            let lacks_after =
+                catalog.confirm(repository, at, top.origin(at)).await?.lacks_after(at);
             return Err(Offer { reasons, at, lacks_after, asks_about_tokens }.into());
         }
     }

@@ -1,6 +1,7 @@
 //! What a new backup is a layer on.
 
 use tally_client::History;
+use tally_types::Timestamp;
 
 use super::Kind;
 use crate::{
@@ -8,19 +9,20 @@ use crate::{
 };
 
 /// The chain that a backup of this kind goes on, or `None` if it is to be a full one. Fails unless the backup would
-/// contain all others in the catalog.
+/// be [admitted](Catalog::admit), whatever the cluster has written if it `runs_on`.
 pub async fn choose(
     repository: &Repository,
     catalog: &Catalog,
     books: &History,
     kind: Kind,
+    runs_on: bool,
 ) -> Result<Option<Chain>> {
     let mut next = Manifest::of_next(books);
     let line = catalog.line_to(&next);
     let top = line.top_on_newest_full().filter(|_| kind != Kind::Full);
     // The checksums will show whether the cluster has all of its base, which a salvage does not claim.
     next.base = top.map(|top| top.timestamp).filter(|_| !next.is_salvage());
-    catalog.admit(&next)?;
+    catalog.admit(&next, runs_on.then_some(Timestamp::MAX))?;
     if kind == Kind::Full {
         return Ok(None);
     }

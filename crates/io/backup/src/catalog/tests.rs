@@ -1,18 +1,12 @@
 use std::fs;
 
 use tally_types::{FORMATS, Gap, NameHash};
+use tempfile::TempDir;
 
 use super::*;
 use crate::manifest::LastWrite;
 
 const NEVER: u64 = u64::MAX;
-
-struct Silent;
-
-impl Progress for Silent {
-    fn begin(&self, _: &'static str, _: u64) {}
-    fn advance(&self, _: u64, _: u64) {}
-}
 
 /// A full backup of books that began at 1.
 fn backup(cluster: &str, timestamp: u64, last_write: u64) -> Manifest {
@@ -59,7 +53,7 @@ impl Catalog {
     }
 
     fn admits(&self, cluster: Manifest) -> bool {
-        self.admit(&Manifest { timestamp: Timestamp::MAX, ..cluster }).is_ok()
+        self.admit(&Manifest { timestamp: Timestamp::MAX, ..cluster }, None).is_ok()
     }
 }
 
@@ -98,6 +92,21 @@ fn a_copy_that_lacks_a_write_is_neither_saved_nor_chosen() {
     for (at, expected) in [(70, 70), (90, 90), (40, 50), (57, 70), (80, 90)] {
         assert_eq!(place.chosen(Some(at)).unwrap(), expected, "{at}");
     }
+}
+
+#[test]
+fn a_copy_does_not_take_the_place_from_a_cluster_that_has_written_since() {
+    let copy = || backup("copy", 90, 80).child_of("real", 50, 60);
+    let next = Manifest { timestamp: Timestamp::MAX, ..backup("real", 0, 0) };
+    let admit =
+        |place: &Catalog, written: Option<u64>| place.admit(&next, written.map(Timestamp)).ok();
+    let place = catalog([backup("real", 50, 45), copy()]);
+    assert_eq!(admit(&place, Some(55)), Some(Some(Timestamp(90))));
+    assert_eq!([admit(&place, Some(45)), admit(&place, None)], [None, None]);
+    assert_eq!(admit(&catalog([copy()]), Some(55)), None, "the place is the copy's own");
+
+    let place = catalog([backup("real", 50, 45), copy(), backup("real", 100, 55)]);
+    assert!(matches!(place.chosen(None), Err(Error::Forked(..))));
 }
 
 #[test]
@@ -151,17 +160,45 @@ fn a_salvage_vouches_for_its_cut_and_no_standby_takes_it() {
 }
 
 #[test]
-fn a_gap_is_to_be_sent_again_until_something_has_been_written_after_it() {
-    let lacks_after = |last_write, at| {
-        let (backup, at) = (backup("new", 90, last_write).child_of("old", 50, 60), Timestamp(at));
-        backup.origin(at).lacks_after(at).unwrap().0
+fn a_gap_is_to_be_sent_again_until_the_books_say_that_it_has_been() {
+    let lacks_after = |backup: Manifest, ends: &[u64], at| {
+        let backup =
+            Manifest { sent_again: ends.iter().copied().map(Timestamp).collect(), ..backup };
+        backup.origin(Timestamp(at)).lacks_after(Timestamp(at)).map(|it| it.0)
     };
-    assert_eq!([lacks_after(55, 90), lacks_after(70, 58)], [50, 50]);
-    assert_eq!([lacks_after(70, 90), lacks_after(70, 40)], [90, 40]);
+    let new = || backup("new", 90, 85).child_of("old", 50, 60);
+    for (ends, at, expected) in [(&[][..], 90, 50), (&[70], 90, 90), (&[70], 65, 50), (&[], 40, 40)]
+    {
+        assert_eq!(lacks_after(new(), ends, at), Some(expected), "{ends:?} {at}");
+    }
+    assert_eq!(
+        [&[][..], &[70]].map(|ends| lacks_after(new().fenced(), ends, 90)),
+        [Some(50), None]
+    );
+    let twice = || new().child_of("other", 75, 80);
+    assert_eq!([&[][..], &[70]].map(|ends| lacks_after(twice(), ends, 90)), [Some(50), Some(75)]);
+    let earlier = || Manifest { format: 13, ..new() };
+    assert_eq!([58, 90].map(|at| lacks_after(earlier(), &[], at)), [Some(50), Some(90)]);
 }
 
-/// How many doubts there are about the choice, with these files beside the backups.
-async fn doubts(backups: &[Manifest], files: &[&str]) -> usize {
+#[test]
+fn a_final_backup_of_format_13_with_no_write_after_its_gap_is_not_final() {
+    let at = Timestamp(90);
+    let verdict = |last_write| {
+        let backup = backup("new", 90, last_write).child_of("old", 50, 60).fenced();
+        let origin = Manifest { format: 13, ..backup }.origin(at);
+        (origin.is_final, origin.lacks_after(at))
+    };
+    assert_eq!([45, 61].map(verdict), [(false, Some(Timestamp(50))), (true, None)]);
+}
+
+#[test]
+fn a_manifest_that_names_no_end_of_sending_again_is_encoded_as_before() {
+    assert!(!String::from_utf8(backup("a", 20, 15).encode()).unwrap().contains("sent_again"));
+}
+
+/// A place with these backups, and these empty files beside them.
+async fn place_with(backups: &[Manifest], files: &[&str]) -> (TempDir, Repository, Catalog) {
     let place = tempfile::tempdir().unwrap();
     let repository = Repository::open(place.path().to_str().unwrap()).unwrap();
     for backup in backups {
@@ -172,8 +209,52 @@ async fn doubts(backups: &[Manifest], files: &[&str]) -> usize {
         fs::write(file, "").unwrap();
     }
     let catalog = Catalog::read(&repository).await.unwrap();
+    (place, repository, catalog)
+}
+
+/// How many doubts there are about the choice.
+async fn doubts(backups: &[Manifest], files: &[&str]) -> usize {
+    let (_place, repository, catalog) = place_with(backups, files).await;
     let top = catalog.choose(None).unwrap();
     catalog.doubts(&repository, top, Patience::None, &Silent).await.unwrap().len()
+}
+
+#[tokio::test]
+async fn no_books_are_final_behind_a_successor_or_a_folder_that_may_be_one() {
+    let source = || backup("old", 50, 15).on(48).fenced();
+    let confirmed = async |backups: &[Manifest], files: &[&str]| {
+        let ((_place, repository, catalog), at) = (place_with(backups, files).await, Timestamp(50));
+        let origin = catalog.confirm(&repository, at, source().origin(at)).await.unwrap();
+        (origin.is_final, origin.lacks_after(at).map(|it| it.0))
+    };
+    assert_eq!(confirmed(&[source()], &["90/abandoned"]).await, (true, None));
+    assert_eq!(confirmed(&[], &["50/manifest.json"]).await, (true, None));
+    assert_eq!(confirmed(&[source()], &["90/00000000.part"]).await, (false, Some(48)));
+    // The second opened from an earlier final backup of the source.
+    for (left, resumed, expected) in [(50, 60, 50), (20, 30, 29)] {
+        let successor = backup("new", 90, 85).child_of("old", left, resumed);
+        assert_eq!(confirmed(&[source(), successor], &[]).await, (false, Some(expected)));
+    }
+}
+
+#[test]
+fn a_cluster_with_its_grandparents_name_is_not_succeeded_by_its_parent() {
+    let parent = || backup("b", 40, 35).child_of("a", 20, 30);
+    let origin = parent().child_of("b", 40, 50).origin(Timestamp(60));
+    assert_eq!(Origin { cluster: "a".into(), ..origin }.left_by(&parent()), None);
+}
+
+#[tokio::test]
+async fn tokens_are_outdated_by_a_successor_or_by_a_layer_that_may_have_been_saved() {
+    let outdates = async |backups: &[Manifest], files: &[&str]| {
+        let (_place, repository, catalog) = place_with(backups, files).await;
+        catalog.outdates(&repository, &backups[0]).await.unwrap()
+    };
+    let own = || backup("a", 20, 15);
+    assert!(!outdates(&[own()], &["30/claim-00"]).await);
+    assert!(outdates(&[own()], &["30/claim-00", "20/claim-01"]).await);
+    assert!(outdates(&[own().fenced()], &["30/00000000.part"]).await);
+    assert!(outdates(&[own().fenced(), backup("b", 40, 35).child_of("a", 20, 30)], &[]).await);
 }
 
 #[tokio::test]

@@ -41,11 +41,15 @@ impl Search<'_, '_> {
             return Ok(failure.unwrap_or(Error::Unfinished(begun)));
         };
         let Self { loader, promotion, mut reasons, .. } = self;
+        let Loader { repository, progress, .. } = *loader;
         if let Some(top) = catalog.manifest(at).ok().flatten() {
-            let Loader { repository, progress, .. } = *loader;
             reasons.extend(catalog.doubts(repository, top, Patience::None, progress).await?);
         }
-        if !origin.is_final {
+        let is_sealed = origin.is_final;
+        let origin = catalog.confirm(repository, at, origin).await?;
+        if is_sealed && !origin.is_final {
+            reasons.push(format!("another cluster may have gone on from backup {at}, and paid"));
+        } else if !is_sealed {
             reasons
                 .push(format!("backup {at} is not final, so the source may have committed more"));
         }

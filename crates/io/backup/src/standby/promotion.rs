@@ -49,7 +49,7 @@ pub struct Promoted {
     pub timestamp: Timestamp,
     /// The backup that this run loaded that moment from, or else the moment.
     pub backup: Timestamp,
-    /// Whether the source was fenced at that moment, so that nothing is lost. A second run may be unable to tell.
+    /// Whether the source was fenced at that moment, and has no known successor. A second run may be unable to tell.
     pub is_final: Option<bool>,
     /// The moment after which it may lack acknowledged writes, unless it is known to lack none.
     pub lacks_after: Option<Timestamp>,
@@ -144,7 +144,8 @@ impl Attempt<'_, '_> {
             _ => {
                 let catalog = self.catalog().await?;
                 let chain = catalog.chain_under(catalog.choose(Some(at))?)?;
-                self.load_and_open(&catalog, &chain, at).await
+                let origin = catalog.confirm(self.loader.repository, at, chain.top().origin(at));
+                self.load_and_open(&catalog, &chain, at, origin.await?).await
             }
         }
     }
@@ -195,14 +196,17 @@ impl Attempt<'_, '_> {
                 return Err(Error::PassedBy(top.timestamp));
             }
         }
-        if !top.is_final {
+        let origin = top.origin(top.timestamp);
+        if !origin.is_final {
             return Ok(None);
         }
         *doubts = catalog.doubts(repository, top, Patience::Waits, progress).await?;
         if !doubts.is_empty() {
             return Ok(None);
         }
-        self.load_and_open(catalog, &catalog.chain_under(top)?, top.timestamp).await.map(Some)
+        self.load_and_open(catalog, &catalog.chain_under(top)?, top.timestamp, origin)
+            .await
+            .map(Some)
     }
 
     async fn load_and_open(
@@ -210,9 +214,10 @@ impl Attempt<'_, '_> {
         catalog: &Catalog,
         chain: &Chain,
         at: Timestamp,
+        origin: Origin,
     ) -> Result<Promoted> {
         let (top, allow_no_keys) = (chain.top(), self.promotion.target.allow_no_keys);
-        let (origin, purpose) = (top.origin(at), RestorePurpose::Promoting);
+        let purpose = RestorePurpose::Promoting;
         let intent = self.intent(at, &origin)?;
         let row = self.newest_row(catalog, intent, at, &origin).await?;
         let goal = Goal { chain, chain_id: STANDBY_CHAIN, at, purpose, allow_no_keys };
@@ -221,13 +226,21 @@ impl Attempt<'_, '_> {
         Ok(Promoted { backup: top.timestamp, has_keys, ..promoted })
     }
 
-    /// Opens with what the standby has. It needs the place only for tokens, or if it has noted no origin.
+    /// Opens with what the standby has. It heeds the place if it can, but needs it only for tokens, or if it has noted no origin.
     async fn open_whole(&mut self, stage: RestoreStage) -> Result<Promoted> {
-        let (at, mut catalog) = (stage.backup, None);
-        let origin = match self.loader.origin(at, None).await? {
+        let (at, repository, mut catalog) = (stage.backup, self.loader.repository, None);
+        let mut origin = match self.loader.origin(at, None).await? {
             Some(noted) => noted,
             None => origin_in(catalog.insert(self.catalog().await?), stage)?,
         };
+        if catalog.is_none()
+            && matches!(timeout(GLANCE_TIMEOUT, repository.reach()).await, Ok(Ok(())))
+        {
+            catalog = self.catalog().await.ok();
+        }
+        if let Some(catalog) = &catalog {
+            origin = catalog.confirm(repository, at, origin).await?;
+        }
         let intent = self.intent(at, &origin)?;
         let row = async || {
             let catalog = if let Some(it) = catalog { it } else { self.catalog().await? };
@@ -263,9 +276,7 @@ impl Attempt<'_, '_> {
     ) -> Result<Option<Row>> {
         let newest = catalog.newest_of(&origin.cluster).filter(|it| it.timestamp >= at);
         let Some(newest) = newest.filter(|_| intent.wants_them()) else { return Ok(None) };
-        if !newest.is_final
-            && catalog.has_lost_one(self.loader.repository, newest.timestamp).await?
-        {
+        if catalog.outdates(self.loader.repository, newest).await? {
             return Ok(None);
         }
         Row::of(newest)
@@ -278,6 +289,8 @@ impl Attempt<'_, '_> {
         origin: &Origin,
         row: Option<Row>,
     ) -> Result<Promoted> {
+        // The place may have shown more than the manifest that was loaded, and a second run must say the same.
+        self.loader.origin(at, Some(origin.clone())).await?;
         let tokens = self.take_over(row).await?;
         self.loader.open(at, began, origin).await?;
         Ok(Promoted::at(at, Some(origin), tokens))

@@ -86,6 +86,26 @@ async fn a_tenant_gets_no_picked_id_until_all_has_been_sent_again() {
 }
 
 #[test]
+fn a_restore_names_an_earlier_loss_until_that_has_been_sent_again() {
+    let restore = |place: &Path, words: &str| {
+        let it = Shop::new();
+        (it.run(&format!("restore --from {} {words}", place.display())), it)
+    };
+    let first = Shop::new();
+    first.open("a").ok();
+    let (lossy, second) = restore(first.back_up("").path(), "");
+    let unfinished = second.back_up("");
+    let before = restore(unfinished.path(), "").0;
+    assert_eq!(before["send_again_after"], lossy["timestamp"]);
+
+    second.run("recover finish");
+    let finished = second.back_up("--final");
+    assert_eq!(restore(finished.path(), "").0["send_again_after"], Value::Null);
+    let at = format!("--allow-no-keys --at {}", before["timestamp"].as_str().unwrap());
+    assert_eq!(restore(finished.path(), &at).0["send_again_after"], lossy["timestamp"]);
+}
+
+#[test]
 fn a_final_backup_leaves_the_picking_as_it_was() {
     let first = Shop::new();
     first.open("a").ok();
