@@ -113,7 +113,7 @@ impl Backfill {
         self.wait_until(|| false, request.may_write(), deadline).await
     }
 
-    /// Waits for the [index of old captures](backfill::OldCapture), if a scan of the time above `after` needs it. Returns a
+    /// Waits for the [index of old captures](tally_ledger::backfill::OldCapture), if a scan of the time above `after` needs it. Returns a
     /// timestamp at which the index is whole, unless that scan can do without it.
     pub(crate) async fn old_captures_at(
         &self,
