@@ -4,7 +4,7 @@
               fenced under load. Nothing that it acknowledged may be missing, and no payment may be made twice.
     disaster  The same faults, with the backups in S3. The source and its backups' follower are then killed, and
               promotions are killed until one ends. The books must be the source's as of the newest complete layer.
-    rivals    Two followers and two promotions run at once, while layers keep coming.
+    rivals    Two followers and three promotions, to two moments, run at once, while layers keep coming.
     damage    A layer's file is damaged, and then another layer is lost. The follower must load neither, and go on
               once the file is back, or a full backup has come.
 
@@ -16,12 +16,14 @@ import glob
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 from lab import BINARY, Lab, broken, holds, transfer, undecided, until
 from object_store import Store
@@ -186,23 +188,40 @@ def disaster(standby: Lab, follower: Command) -> Json:
 
 
 def rivals(standby: Lab, follower: Command) -> Json:
-    second = follower if CONTROL else Command(standby, "restore", "--follow", "--from", place)
+    def promote(at: int) -> subprocess.CompletedProcess[str]:
+        return standby.cli("restore", "--promote", "--json", "--at", at)
+
+    def was_passed(at: int, refusal: subprocess.CompletedProcess[str]) -> bool:
+        loaded = re.search(r"has loaded some of the books up to (\d+)", refusal.stderr)
+        return refusal.returncode == 3 and loaded is not None and int(loaded[1]) > at
+
+    followers = [follower] if CONTROL else [follower, Command(standby, "restore", "--follow", "--from", place)]
     time.sleep(10)
-    second.reach(now(source))
+    followers[-1].reach(now(source))
     for _ in range(20):
-        # A moment that a follower has gone past is refused. The followers race for the newest layer too.
-        backups.reach(backups.newest() + 1)
-        at = str(backups.newest())
-        promotions = [Command(standby, "restore", "--promote", "--at", at) for _ in range(1 if CONTROL else 2)]
-        if {promotion.wait() for promotion in promotions} != {3}:
+        # The followers are held back for two layers, and then race the promotions for both.
+        for each in followers:
+            each.process.send_signal(signal.SIGSTOP)
+        backups.reach(now(source))
+        earlier = backups.newest()
+        backups.reach(earlier + 1)
+        later = backups.newest()
+        moments = [later] if CONTROL else [earlier, later, later]
+        with ThreadPoolExecutor(len(moments)) as pool:
+            running = pool.map(promote, moments)
+            for each in followers:
+                each.process.send_signal(signal.SIGCONT)
+            ended = list(zip(moments, running, strict=True))
+        if not all(was_passed(at, run) for at, run in ended):
             break
-    if any(command.wait() for command in [*promotions, follower, second]):
-        broken("a promotion or a follower failed")
-    if len({promotion.newest() for promotion in promotions}) > 1:
-        broken("the promotions name different moments")
+    opened: list[Json] = [json.loads(run.stdout) for _, run in ended if run.returncode == 0]
+    if len(named := {int(each["timestamp"]) for each in opened}) != 1:
+        broken(f"the promotions do not name one moment: {ended}")
+    if any(run.returncode != (0 if at in named else 3) for at, run in ended) or any(it.wait() for it in followers):
+        broken(f"a promotion or a follower failed: {ended}")
     backups.reach(now(source))
     payer.end()
-    return promotions[0].printed[0]
+    return opened[0]
 
 
 def damage(standby: Lab, follower: Command) -> Json:
