@@ -39,6 +39,6 @@ The clock is told if the row cannot be read, since a restore needs it while rang
 
 ## What remains
 
-- A moment from the directory's clock, which a reader falls back on if the first range is slow, can lie within an import. So can one from a node that cannot read the row. A read at it is refused unless the import has ended by then.
+- A moment from a node that cannot read the row can lie within an import. A read at it is refused unless the import has ended by then.
 - A node that restarts, or takes a peer's word, does not shorten stale reads. That matters only while some replica is still behind the import's end.
 - Until books have their row, every read costs a look at it, and needs its range. Concurrent reads share one. This was not measured.

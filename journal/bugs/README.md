@@ -154,6 +154,11 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [1033](bug-1033-backup-of-a-later-format.md): before the finalization, a backup could be marked with the new format
 - [1110](bug-1110-raised-fence-sealed-after-a-loss.md): a fence that a recovery had kept was sealed over its loss
 - [1160](bug-1160-followers-outlast-their-release.md): a follower whose release was refused never ended
+- [1260](bug-1260-final-behind-a-successor.md): books opened as final though the place had their successor's backup
+- [1261](bug-1261-kept-claim-revives-a-token.md): an older layer's tokens were taken where claims are never deleted
+- [1262](bug-1262-unmended-loss-is-forgotten.md): a second restore forgot a loss that had not been sent again
+- [1263](bug-1263-rehearsal-takes-the-place.md): a rehearsal's backup took the place from the real cluster
+- [1265](bug-1265-old-false-final-is-trusted.md): a false final backup of format 13 was still trusted
 
 ## The archive
 
@@ -588,3 +593,4 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [1060](bug-1060-nested-refusal.md): one call of 40 KB, from a read-only token, aborted any node
 - [1061](bug-1061-long-lists.md): one refused call of 7 MiB took a node of 256 MiB to 422 MiB
 - [1062](bug-1062-declined-excerpt.md): an import's decline with an unchecked memo panicked the node that validated it
+- [1301](bug-1301-moment-within-an-import.md): a reader that met silent nodes took a moment within an import

@@ -22,7 +22,9 @@ use std::{
 
 use futures::future::{Either, select};
 use tally_ledger::{Error, imported::Source, keys};
-use tally_types::{DataRequest, Failure, RangeRequest, Request, Response, Span, Timestamp, When};
+use tally_types::{
+    DataRequest, Failure, Position, RangeRequest, Request, Response, Span, Timestamp, When,
+};
 use tokio::{
     sync::Mutex,
     time::{Instant, sleep, timeout_at},
@@ -63,6 +65,9 @@ impl Use {
             Request::Data(data) => data,
             Request::Salvage(data) => data,
             Request::Follow(_) => return Some(Self::Read),
+            Request::Range(RangeRequest::Clock(position)) if *position == readers_clock() => {
+                return Some(Self::Read);
+            }
             Request::Range(RangeRequest::Clock(position)) => {
                 return keys::is_of_clients(&position.key).then_some(Self::Clock);
             }
@@ -81,6 +86,11 @@ impl Use {
         };
         is_of_clients.then_some(if data.is_write() { Self::Write } else { Self::Read })
     }
+}
+
+/// Where a reader of the books asks for the directory's clock, which at [`Position::first`] passes the gate.
+pub(crate) fn readers_clock() -> Position {
+    Position { at: Timestamp::ZERO, ..Position::first() }
 }
 
 fn reaches_clients(span: &Span) -> bool {
@@ -309,7 +319,7 @@ impl ImportGate {
 
 #[test]
 fn only_what_shows_nothing_of_clients_passes_unseen() {
-    use tally_types::{Follow, Position, ScanKind};
+    use tally_types::{Follow, ScanKind};
 
     let scan = |span: Span, kind| DataRequest::Scan { span: span.into(), at: Timestamp(1), kind };
     let rows = |span| scan(span, ScanKind::Rows(1));
@@ -323,6 +333,7 @@ fn only_what_shows_nothing_of_clients_passes_unseen() {
         (Request::Salvage(rows(keys::span()).into()), Some(Use::Read)),
         (Request::Follow(follow.into()), Some(Use::Read)),
         (RangeRequest::Clock(keys::span().start).into(), Some(Use::Clock)),
+        (RangeRequest::Clock(readers_clock()).into(), Some(Use::Read)),
         (RangeRequest::Clock(Position::first()).into(), None),
         (rows(actions).into(), None),
         (scan(keys::span(), ScanKind::Checksum).into(), None),

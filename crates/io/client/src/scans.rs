@@ -9,7 +9,7 @@ use tally_types::{
     Response, Scan, ScanKind, Scanned, Span, SubtotalWriter, Timestamp,
 };
 
-use crate::{Client, Cluster, Via, moments::Moment};
+use crate::{Client, Cluster, Via, import_gate, moments::Moment};
 
 impl<C: Cluster> Client<C> {
     /// Reads the clock of a node that holds a lease.
@@ -25,10 +25,14 @@ impl<C: Cluster> Client<C> {
     /// The same, for a caller that may not need the ledger's first range. If that is slow to answer, the
     /// directory is asked too (a hedged request), for as long as a scan would wait.
     pub async fn any_clock(&self) -> Result<Interval, Error> {
+        self.hedged_clock(import_gate::readers_clock()).await
+    }
+
+    async fn hedged_clock(&self, directory: Position) -> Result<Interval, Error> {
         match clock_by(self, keys::span().start, Via::RouteBriefly).await {
             Err(error) if error.is_passing() && error != Error::Importing => {
                 let ask = |position| Box::pin(clock_by(self, position, Via::RouteWithRetries));
-                Ok(select_ok([keys::span().start, Position::first()].map(ask)).await?.0)
+                Ok(select_ok([keys::span().start, directory].map(ask)).await?.0)
             }
             read => read,
         }
@@ -36,7 +40,7 @@ impl<C: Cluster> Client<C> {
 
     /// The same, for a read of what the nodes note about the books, which an import does not shut.
     pub(crate) async fn clock_for_notes(&self) -> Result<Interval, Error> {
-        match self.any_clock().await {
+        match self.hedged_clock(Position::first()).await {
             Err(Error::Importing) => self.clock_at(Position::first()).await,
             read => read,
         }

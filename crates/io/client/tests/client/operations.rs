@@ -365,7 +365,7 @@ fn a_clock_can_be_read_while_the_ledgers_first_range_is_down() {
 
     impl tally_client::Cluster for OnlyTheDirectory {
         async fn call(&self, request: Request, _: tally_client::Via) -> Result<Response, Failure> {
-            let is_sound = request == RangeRequest::Clock(Position::first()).into();
+            let is_sound = matches!(request, Request::Range(RangeRequest::Clock(it)) if it.key == Position::first().key);
             is_sound.then_some(Response::Clock(self.0)).ok_or(Failure::Unavailable)
         }
     }
