@@ -1,20 +1,24 @@
 """After `upgrade finalize`, an old command must be refused for good. Exit code 4 tells scripts to try again.
 
+The newer release is a build of what tests/upgrade/next.sh makes.
 With --control the cluster is upgraded, and not finalized.
 """
 
 import sys
 
 from lab import broken, holds, undecided
-from releases import NEXT, finalize, roll
+from releases import finalize, roll
 from rig import Rig
+from steps import old_binary
+
+NEXT = old_binary("next", "TALLYDB_NEXT")
 
 with Rig(3, fs=None, memory_mib=256) as rig:
     rig.found()
     rig.ok("/v1/accounts", {"id": 1})
     roll(rig, NEXT)
     if "--control" not in sys.argv:
-        finalize(rig)
+        finalize(rig, NEXT)
     commands = (
         ("balance", 1),
         ("status",),
