@@ -39,7 +39,7 @@ So only tenants are refused, and only for names that no account has. An opening 
 | A row that says which gap is over | Chosen. A new gap refuses by itself, also after a second disaster, and every failure errs towards refusing |
 
 So it is the harmless cases that must write the row. A restore or a promotion from a final backup, and the verification of a recovery in which no range was exposed, do so if it was over in the parent.
-`upgrade finalize` does so for the gaps that earlier releases left, so that an upgrade refuses nothing.
+[The nodes do so](bugs/bug-1264-upgrade-shuts-out-new-customers.md) for the gaps from before an upgrade in place.
 
 The row is new in format 14. The check asks the directory for the format, since a node that has just started takes it to be 13. It does so only while the row does not match.
 

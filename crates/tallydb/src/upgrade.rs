@@ -4,8 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use serde_json::json;
-use tally_client::{Client, Error, SendingAgain, Via, feed::IdSwitch, with_retries};
-use tally_ledger::SentAgain;
+use tally_client::{Client, Error, Via, feed::IdSwitch};
 use tally_types::{ClusterFormat, Duty, FormatStatus, NodeStatus, Order};
 use tokio::time::sleep;
 
@@ -50,13 +49,6 @@ impl Verb for Upgrade {
                     return Err(No(format!("nothing was finalized: {}", why.problem)).into());
                 }
                 result => result?,
-            }
-            if (standing.format.active + 1..=target).contains(&SentAgain::FORMAT) {
-                let sending = SendingAgain::of(client);
-                with_retries(|| sending.skip_earlier_gaps()).await.context(
-                    "the format is being raised. If these books were ever restored or recovered, \
-                     run `tallydb recover finish` once it is",
-                )?;
             }
             standing = standing.wait_until(client, |it| it.is_at(target), FINALIZE_TIMEOUT).await;
             if !standing.is_at(target) {

@@ -95,4 +95,4 @@ pub use directory_leader::{DirectoryLeader, Task};
 pub use policy::Policy;
 pub use regions::RegionLimits;
 pub use round::{Placed, PlacementRound};
-pub use store::row_of_decommissioned;
+pub use store::{key_of_format, row_of_decommissioned};

@@ -151,6 +151,11 @@ pub fn row_of_decommissioned(node: NodeId) -> (Key, Value) {
     (fact.slot().key(), Row::encode(Stored { revision: 1, fact }).value)
 }
 
+/// The key of the row that has the cluster's format. It is written only when that changes.
+pub fn key_of_format() -> Key {
+    Slot::Format.key()
+}
+
 /// A write that replaces `old` with `new`, where `None` is no row.
 pub fn compare_and_set(slot: Slot, old: Option<Value>, new: Option<Value>) -> Request {
     DataRequest::Write(Box::new(Op {

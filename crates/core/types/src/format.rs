@@ -150,8 +150,14 @@ impl NodeFormat {
 
     /// Takes the directory's word.
     pub fn hear(&self, ClusterFormat { active, target }: ClusterFormat) {
-        self.target.fetch_max(target, SeqCst);
+        // Whoever sees this target must see the active format that came with it.
         self.active.fetch_max(active, SeqCst);
+        self.target.fetch_max(target, SeqCst);
+    }
+
+    /// Whether the directory has said that `format` is active, even if this node has yet to pin it.
+    pub fn is_active_in_cluster(&self, format: u8) -> bool {
+        format <= self.active.load(SeqCst)
     }
 
     /// Whether the directory has told this process the cluster's format.

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tally_ledger::{Error, SentAgain, keys};
-use tally_types::{History, Position, Response, Timestamp, When};
+use tally_types::{DataRequest, History, Key, Position, Response, Timestamp, When};
 
 use crate::{Client, Cluster, Via};
 
@@ -56,16 +56,27 @@ impl<'a, C: Cluster> SendingAgain<'a, C> {
         Ok(())
     }
 
-    /// Ends it for the gaps of books that are being raised to [`SentAgain::FORMAT`]. Those have had ids picked all along.
-    pub async fn skip_earlier_gaps(&self) -> Result<(), Error> {
-        if self.0.first_contents().await?.is_shut() {
-            return Ok(());
-        }
+    /// Ends it, in a cluster that was upgraded in place, if every gap had ended when the directory last wrote its `format_row`.
+    /// Returns false if that cannot be told, since the format is not yet being raised to [`SentAgain::FORMAT`].
+    pub async fn skip_earlier_gaps(&self, format_row: Key) -> Result<bool, Error> {
         let history = self.history().await?;
-        if history.gaps.is_empty() || !history.is_final() {
-            return Ok(());
+        if history.gaps.is_empty()
+            || !history.is_final()
+            || self.0.first_contents().await?.is_shut()
+        {
+            return Ok(true);
         }
-        self.store_unless_fenced(&history).await
+        if self.0.format(Via::Route).await?.target < SentAgain::FORMAT {
+            return Ok(false);
+        }
+        let read = DataRequest::Read { key: format_row, when: When::Now };
+        let Response::Row { head, .. } = self.0.cluster.call(read.into(), Via::Route).await? else {
+            return Err(Error::Unintelligible);
+        };
+        if history.gaps.iter().all(|gap| gap.resumed < head.written) {
+            self.store(&history).await?;
+        }
+        Ok(true)
     }
 
     /// Fenced books open no account. Should they ever do so again, it is for an admin to end it.

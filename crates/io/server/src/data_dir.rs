@@ -9,6 +9,7 @@
 //! | `addresses` | Where the cluster's nodes last were, in case no seed answers. |
 //! | `zones` | Their zones, in case some stay down. |
 //! | `books-open` | The cluster's name, once the node has seen that its books await no import and no migration. |
+//! | `earlier-gaps` | The cluster and the node, from an upgrade in place until [the gaps from before it](crate::earlier_gaps) are seen to. |
 //! | `archive-folder` | The cluster's folder in the archive, once the node has seen it. |
 //! | `decommissioned` | The cluster's name, and the nodes that it refuses. |
 //! | `decommissioned-by-plan` | The same for a recovered cluster, until a node has run in that. |
@@ -244,6 +245,9 @@ impl DataDir {
             old.admit(formats)?;
             ensure!(owner == me, "it is for {owner}; this is {me}");
             check_formats(&self.store(), old.0 < formats.oldest)?;
+            if old.0 < FIRST_ACTIVE_FORMAT {
+                self.mark_earlier_gaps()?;
+            }
             mark.0 = mark.0.max(old.0);
         } else if self.store().try_exists()? {
             check_formats(&self.store(), true)?;

@@ -67,6 +67,7 @@ mod data_dir;
 mod day_zone;
 mod drains;
 mod driver;
+mod earlier_gaps;
 mod faults;
 mod founding;
 mod gateway;

@@ -167,6 +167,11 @@ impl Server {
         let stop = CancellationToken::new();
         gates::start([&gateway, &unlimited], peers.clone(), &dir, &config.cluster);
         tokio::spawn(tally_client::feed::IdSwitch::of(unlimited.clone()).run(dir.format()));
+        tokio::spawn(crate::earlier_gaps::run(
+            unlimited.clone(),
+            Arc::downgrade(&dir),
+            dir.format(),
+        ));
         let api = Arc::new(Api::new(
             &gateway,
             &unlimited,

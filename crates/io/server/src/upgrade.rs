@@ -5,11 +5,12 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration}
 use anyhow::Context;
 use parking_lot::Mutex;
 use tally_client::grpc::stated_format;
+use tally_ledger::SentAgain;
 use tally_types::NodeFormat;
 use tokio::{sync::watch, task::spawn_blocking, time::sleep};
 use tonic::{Status, metadata::MetadataMap};
 
-use crate::data_dir::DataDir;
+use crate::{data_dir::DataDir, earlier_gaps};
 
 /// How often the server looks at what the node has heard from the directory.
 const POLL: Duration = Duration::from_millis(100);
@@ -43,8 +44,7 @@ impl Upgrade {
             let wanted =
                 self.format.to_pin().context("the cluster has left this release behind")?;
             if let Some(format) = wanted {
-                let dir = dir.clone();
-                if let Err(error) = spawn_blocking(move || dir.mark_format(format)).await? {
+                if let Err(error) = self.mark(dir.clone(), format).await {
                     tracing::warn!(format, "cannot mark the data directory: {error:#}");
                     sleep(RETRY_PAUSE).await;
                     continue;
@@ -55,6 +55,14 @@ impl Upgrade {
             }
             sleep(POLL).await;
         }
+    }
+
+    async fn mark(&self, dir: Arc<DataDir>, format: u8) -> anyhow::Result<()> {
+        // A new or recovered cluster begins at its format, and is not raised to it.
+        if format == SentAgain::FORMAT && !self.format.is_active_in_cluster(format) {
+            earlier_gaps::note(dir.clone()).await?;
+        }
+        spawn_blocking(move || dir.mark_format(format)).await?
     }
 
     /// Refuses a routing client that could not read this node's answers. One of the next release keeps to the cluster's format.

@@ -1,7 +1,7 @@
 //! The small files in which a process leaves word for the next.
 //!
 //! Only a file that is absent says "none". One that is damaged, or cannot be read, is an error. A node
-//! ignores that error for `addresses`, `zones`, `books-open` and `token-path`, which it can write again. The
+//! ignores that error for `addresses`, `zones`, `books-open`, `earlier-gaps` and `token-path`, which it can do without. The
 //! other notes that it parses are kept twice, since after a blackout all nodes wait for one that stays down.
 
 use std::{
@@ -19,6 +19,7 @@ use crate::{IdInUse, Seed};
 
 /// How the last line of a note begins. Formats 9 and 10 had no such line.
 const CHECKSUM: &str = "\ncrc32 ";
+const EARLIER_GAPS: &str = "earlier-gaps";
 const PLANS_DENYLIST: &str = "decommissioned-by-plan";
 
 impl DataDir {
@@ -53,6 +54,21 @@ impl DataDir {
 
     pub fn mark_books_open(&self, cluster: &str) -> io::Result<()> {
         self.write_note("books-open", cluster)
+    }
+
+    /// Whether the [gaps from before an upgrade](crate::earlier_gaps) are still to be seen to. After a recovery they are not,
+    /// since the cluster then has another name.
+    pub fn has_earlier_gaps(&self) -> bool {
+        let is_own = |text: &str| Some(self.owner().is_ok_and(|owner| owner == text));
+        self.read_note(EARLIER_GAPS, is_own).unwrap_or(false)
+    }
+
+    pub fn mark_earlier_gaps(&self) -> anyhow::Result<()> {
+        Ok(self.write_note(EARLIER_GAPS, &self.owner()?)?)
+    }
+
+    pub fn clear_earlier_gaps(&self) -> io::Result<()> {
+        self.remove(EARLIER_GAPS)
     }
 
     /// Where the last process kept its boot token. Formats 9 and 10 did not say.
