@@ -155,7 +155,8 @@ test-conformance:
 
 ## Stages every fault of tests/faults. Those that cut a disk's power need root.
 faults: build libraries $(if $(TALLYDB_OLD),,target/release/tallydb-0.1.0) $(if $(TALLYDB_PREVIOUS),,target/release/tallydb-05fafd51) \
-		$(if $(TALLYDB_FORMAT_11),,target/release/tallydb-2fc6029d) $(if $(TALLYDB_FORMAT_13),,target/release/tallydb-7d3d3572)
+		$(if $(TALLYDB_FORMAT_11),,target/release/tallydb-2fc6029d) $(if $(TALLYDB_FORMAT_13),,target/release/tallydb-7d3d3572) \
+		$(if $(TALLYDB_NEXT),,target/release/tallydb-next)
 	@scripts/setup.sh faults kafka
 	cd crates/io/server/console/test && npm ci --silent
 	bash -ec '. scripts/toolchain.sh && PATH=$$PATH:$$tools:/usr/sbin tests/faults/run'

@@ -377,4 +377,4 @@ Most of these changed because a command now refuses what it used to guess.
 | `lab/recover.rs`, and five scripts that use `claims_every_commit` | A plan's sentence now states its condition |
 | `a_salvage_that_is_interrupted_costs_no_vote`; `conversion_power_cut.py` | They interrupt the steps of a replacement in place, where the log used to be renamed |
 
-Testers (models) who wrote none of these changes read them. They found two weaker: the test of `status`, slightly, and the part `rivals` of `standby.py`.
+Testers (models) who wrote none of these changes read them. They found two weaker: the test of `status`, slightly, and the part `rivals` of `standby.py`. That again races promotions to two moments against two followers.

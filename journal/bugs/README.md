@@ -320,6 +320,7 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [1020](bug-1020-old-token-condemns-for-good.md): a token of 2fc6029d condemned a current disk for good
 - [1240](bug-1240-recovery-takes-a-blank-range.md): a recovery took a range from a disk that had missed a restore, and said that nothing was lost
 - [1242](bug-1242-recovery-of-a-shut-range.md): a recovery from a disk that had missed a promotion was applied, and never ended
+- [1264](bug-1264-upgrade-shuts-out-new-customers.md): an upgrade from before 0.2.0 refused tenants' new names
 
 ## The log and the engine
 
