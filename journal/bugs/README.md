@@ -595,3 +595,4 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [1061](bug-1061-long-lists.md): one refused call of 7 MiB took a node of 256 MiB to 422 MiB
 - [1062](bug-1062-declined-excerpt.md): an import's decline with an unchecked memo panicked the node that validated it
 - [1301](bug-1301-moment-within-an-import.md): a reader that met silent nodes took a moment within an import
+- [1302](bug-1302-later-hold-takes-an-earlier-round.md): an import let a later hold overtake one that waited for its payee

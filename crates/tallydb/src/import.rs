@@ -125,7 +125,7 @@ async fn replay(
     let (bar, mut reported) = (ProgressBar::new(writes).with_style(style), Duration::ZERO);
     for (is_last_pass, end) in [(false, writes - last), (true, writes)] {
         file.rewind()?;
-        let (mut holds, mut rounds) = (Holds::default(), Rounds::default());
+        let (mut holds, mut rounds) = (Holds::default(), Rounds::new(is_export));
         while bar.position() < end {
             let (start, mut lines) = (file.offset(), 0);
             let clock = Clock::read(client).await.map_err(unfinished)?;

@@ -45,6 +45,11 @@ impl Use {
         Self::Exclusive,
     ];
 
+    /// Whether two such uses of an account commute only if [both fit](super::contention).
+    fn may_contend(self) -> bool {
+        matches!(self, Self::Reserves | Self::Receives)
+    }
+
     fn must_follow(self, earlier: Self) -> bool {
         match (self, earlier) {
             (Self::Exclusive, _) | (_, Self::Exclusive) | (Self::Answers, Self::Checks) => true,
@@ -63,9 +68,15 @@ pub struct Rounds {
     open_from: usize,
     /// The round of the last plain transfer.
     transfers_from: usize,
+    /// Whether the lines are known to fit in any order, as an export's are.
+    all_fit: bool,
 }
 
 impl Rounds {
+    pub fn new(all_fit: bool) -> Self {
+        Self { all_fit, ..Self::default() }
+    }
+
     pub fn add(&mut self, line: Line, now: Timestamp) {
         let (uses, is_plain) = (uses(&line, now), matches!(line.write, Write::Transfer(_)));
         let mut place = self.open_from.max(if is_plain { self.transfers_from } else { 0 });
@@ -76,6 +87,13 @@ impl Rounds {
             let earlier = Use::ALL.iter().zip(self.free_from.get(account).into_iter().flatten());
             let conflicts = earlier.filter(|(earlier, _)| wanted.must_follow(**earlier));
             place = conflicts.fold(place, |place, (_, free_from)| place.max(*free_from));
+            // Lines that may contend are kept in order only within a round.
+            if !self.all_fit
+                && wanted.may_contend()
+                && let Some(free_from) = self.free_from.get(account)
+            {
+                place = place.max(free_from[*wanted as usize].saturating_sub(1));
+            }
         }
         for (account, wanted) in uses {
             let free_from = &mut self.free_from.entry(account).or_default()[wanted as usize];
@@ -113,7 +131,7 @@ pub fn accounts(line: &Line) -> impl Iterator<Item = AccountId> {
 /// The accounts that a line may share with others of its round, and how much it sets aside of each.
 pub fn demands(line: &Line) -> Map<AccountId, i128> {
     let shared = uses(line, Timestamp::ZERO).into_iter();
-    let shared = shared.filter(|(_, used)| matches!(used, Use::Reserves | Use::Receives));
+    let shared = shared.filter(|(_, used)| used.may_contend());
     let mut demands = Map::from_iter(shared.map(|(account, _)| (account, 0)));
     if let Write::Hold(hold, _) = &line.write {
         for leg in hold.legs().iter().filter(|leg| leg.amount < 0) {

@@ -358,6 +358,9 @@ fn of_two_lines_that_do_not_both_fit_the_later_is_declined() {
     let first = with(&holding("fits", 2, 300, 600), json!({"reference": "order"}));
     stops_at_the_last(&[first, holding("too-much", 2, 300, 700)], "insufficient_funds");
     assert_eq!(cluster.get("/v1/accounts/2/holds/fits").ok()["status"], "held");
+    // This one waits for its payee's opening.
+    let lines = [opening(301), holding("waits", 2, 301, 300), holding("overtakes", 2, 300, 350)];
+    stops_at_the_last(&lines, "insufficient_funds");
 
     cluster.post("/v1/accounts/300/limits", json!({"id": "cap", "max_balance": 100})).ok();
     let capturing = |hold: &str, from: u64, amount| {
