@@ -1,6 +1,6 @@
 # Changing the ids of events that have been released
 
-**Decision.** A row is written once, when the books are first open in format 14. Its own timestamp is the *id switch*. An event that a tenant sees only in part has an id of its own if it is later than that.
+**Decision.** A row is written once, when the books are first open in format 14. Its own timestamp is the *id switch*. A tenant's event has an id of that tenant's own if it is later than that.
 
 **Status.** In use. The other options were only reasoned about.
 
@@ -29,11 +29,21 @@ A late write never gives an event two ids. It only leaves the old ids to more ev
 
 ## Who reads it
 
-A process that has a page with a partial event makes a strong read, whose timestamp must reach that event. If the row is absent, it can only be written later. So a process that runs across the finalization agrees with every replay.
+A tenant's process makes a strong read, whose timestamp must reach its page's last event. If the row is absent, it can only be written later. So a process that runs across the finalization agrees with every replay.
 
 The first plan was to ask the directory for the format, and to read the row only at 14. But a deposed leader of the directory answers that question, and may be wrong. A node of format 13 refuses to read the row, and that counts as absence only if the directory agrees.
 
 ## What is hashed
 
-The tenant's span was the obvious choice. But a span can grow at its end, and the same event would then get a second id. So an excerpt's id has the accounts of the legs that are shown, and the tenant's first debited account, since a capture may show no leg.
-An entry without its transfer is the same for every tenant, so its id only says that.
+The tenant's first account, in every event that it reads. A span can grow at its end, and the same event then shows more.
+
+| Option | |
+|---|---|
+| The span | Every id changes when it grows |
+| The legs that are shown, and whether an entry has its transfer | The first choice, and wrong. The ids of events that touch the added accounts change ([bug 1300](bugs/bug-1300-ids-change-with-a-span.md)) |
+| The first account, if the event is partial | An excerpt whose payer is the tenant can become whole, and a bare entry can get its transfer |
+| The first account, if the payer is below the span | A paying tenant's excerpt has the id of the whole, which is bug 932 again |
+| The first account, if any span could see it in part | That takes in a payment from 100 to 101, but not one back. No receiver could use such a rule |
+| **The first account, always** | An event that a tenant and an unconfined token both see whole has two ids |
+
+That cost cannot be avoided without a history of spans. An excerpt must differ from the whole, and must keep its id when it becomes whole.

@@ -22,7 +22,7 @@ Every record in an answer to a tenant is redacted (`ledger/src/excerpt/redaction
 | Have a gateway make each commit and look-up of a tenant | A further hop for every payment. A memo has its legs, so the answer alone is enough |
 | Hide every decline that has a leg outside | A tenant would lose the declines for its own account's funds, which it could see |
 | A new reason, for a decline that is an outsider's | A new value in four libraries, and it would still tell that the outsider cannot pay |
-| Make an excerpt of every capture of such a hold | One that moves only the tenant's legs is the event that all others see, so it must keep that id. And its reversal must know that it has two legs |
+| Make an excerpt of every capture of such a hold | One that moves only the tenant's legs is whole, and its reversal must know that it has two legs |
 
 ## Test
 

@@ -6,8 +6,8 @@ One payment debited the platform and an account of each of two tenants. Each ten
 
 **Cause.** An id hashed what names the change, and nothing of how much of it is shown. That was so for excerpts of holds, captures, adjustments and voids too, and for an entry whose details a tenant does not get.
 
-**Fix.** Such an event's id now says which part it is, if the event is later than a moment that the books store. [The design](../event-ids.md) says why, and what becomes of earlier events.
+**Fix.** An id now says which tenant reads the event, if the event is later than a moment that the books store. [The design](../event-ids.md) says why, and what becomes of earlier events.
 
-**Cost.** One row of format 14. Until it exists, a tenant's process reads it once for each page that has a partial event. A receiver that gets a deposit's entry from both a tenant and an unconfined token now sees two events.
+**Cost.** One row of format 14. Until it exists, a tenant's process reads it once for each page that has events. A receiver that gets an event from both a tenant and an unconfined token now sees two.
 
-**Tests.** `an_excerpt_has_an_id_of_its_own_only_after_the_switch`, its sibling for entries, `tests/faults/events/tenants_ids.py` and `tests/faults/events/ids_across_upgrade.py`.
+**Tests.** `an_excerpt_has_an_id_of_its_own_only_after_the_switch`, `a_tenants_entry_has_one_id_with_or_without_its_transfer`, `tests/faults/events/tenants_ids.py` and `tests/faults/events/ids_across_upgrade.py`.

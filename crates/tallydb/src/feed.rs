@@ -142,7 +142,7 @@ impl Feed {
                     lines.push(b'\n');
                 }),
                 EventPage::Entries(_) => {
-                    for event in page.encode(source.id_switch(&page).await?) {
+                    for event in page.encode(source.tenant_ids(&page).await?) {
                         lines.extend_from_slice(&event.json);
                         lines.push(b'\n');
                     }

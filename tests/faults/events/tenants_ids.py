@@ -1,5 +1,5 @@
 """Payments debit the platform and accounts of two tenants, in a cluster that is new. The events of all three go to one
-receiver. No id may stand for two events, and an event that several see whole has one id.
+receiver. No id may stand for two events, and each of the three gets the same ids under any name.
 
 With --control, each payment stays within one span.
 """
@@ -22,11 +22,14 @@ with Lab(*SMALL, "--secure") as lab:
     for token in tokens:
         Feeder(lab, sink.url, "changes", "--once", token=token).ends()
         Feeder(lab, sink.url, "entries", "--once", "--entries", token=token).ends()
+    replay = Receiver()
+    for token in tokens:
+        Feeder(lab, replay.url, "changes-again", "--once", token=token).ends()
+        Feeder(lab, replay.url, "entries-again", "--once", "--entries", token=token).ends()
 
 kept = first_arrivals(sink.arrivals)
-# A capture that takes nothing from either tenant looks the same to both, and is still an event for each.
-twice = [event for event in kept if kept.count(event) > 1]
-expect([it["id"] for it in twice] == ([] if CONTROL else ["first-part"] * 2), f"events have two ids: {twice}")
+expect(len(kept) == len(sink.arrivals), f"only {len(kept)} of {len(sink.arrivals)} events have ids of their own")
+expect(replay.arrivals == sink.arrivals, f"a replay has other events or ids: {replay.arrivals}")
 fees = [[leg["amount"] for leg in it["legs"]] for it in kept if it["kind"] == "transfer" and it["id"] == "first-fees"]
 expect(CONTROL or fees[1:] == [["-30"], ["-70"]], f"a receiver that drops repeated ids has kept {fees}")
-holds(f"{len(sink.arrivals)} arrivals of {len(kept)} events, each under an id of its own")
+holds(f"{len(kept)} events, each under an id of its own")

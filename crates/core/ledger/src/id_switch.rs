@@ -1,6 +1,6 @@
-//! The *id switch*: the moment after which an event that a tenant sees only in part has an id of its own.
+//! The *id switch*: the moment after which each tenant has event ids of its own.
 //!
-//! Format 13 gave such an event the id of the whole. Receivers store ids, so the events of that time keep theirs. The
+//! Format 13 gave all readers the same id, however much of the event they saw. Receivers store ids, so the events of that time keep theirs. The
 //! moment is the timestamp of a row that is written once, when the books are first open in format 14. So it is part of their
 //! history: any backup, standby or recovery that has a later event has the row too. See `journal/event-ids.md`.
 

@@ -120,8 +120,8 @@ impl Delivery {
 
 async fn begin_encoding(source: &mut Source) -> Result<Option<Encoding>, Error> {
     let Some(page) = source.next().await? else { return Ok(None) };
-    let (switch, cursor) = (source.id_switch(&page).await?, page.cursor());
-    Ok(Some((spawn_blocking(move || page.encode(switch)), cursor)))
+    let (ids, cursor) = (source.tenant_ids(&page).await?, page.cursor());
+    Ok(Some((spawn_blocking(move || page.encode(ids)), cursor)))
 }
 
 /// Reads, encodes and sends side by side. If the feed fails for good, what has been read is still delivered.

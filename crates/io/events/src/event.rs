@@ -1,9 +1,9 @@
 //! An event's id and its JSON.
 //!
-//! A tenant sees some events only in part: an excerpt of a change, or an entry without its transfer. After the
-//! [id switch](tally_ledger::id_switch), such an event's id also says which part it is.
+//! A tenant sees some events only in part, and more of them once its span has grown. So after the
+//! [id switch](tally_ledger::id_switch), an id says which tenant reads the event, and never what it is shown.
 
-use std::{io::Write, iter};
+use std::io::Write;
 
 use ring::digest::{Context, SHA256};
 use serde::Serialize;
@@ -28,6 +28,15 @@ pub struct Event {
     pub json: Vec<u8>,
 }
 
+/// The ids that a tenant has to itself.
+#[derive(Clone, Copy, Debug)]
+pub struct TenantIds {
+    /// Its first account, which never changes.
+    pub(crate) tenant: AccountId,
+    /// Events up to this moment have the ids that an unconfined caller gets.
+    pub(crate) switch: Timestamp,
+}
+
 /// The fields of an event of the kind `entry`.
 #[derive(Serialize)]
 struct EntryFields {
@@ -40,7 +49,7 @@ struct EntryFields {
 
 impl Event {
     /// Its timestamp, a hyphen, and a hash of what tells it from the others at that timestamp. So it depends on nothing but
-    /// the books. Receivers store ids, so this can never change.
+    /// the books and the tenant. Receivers store ids, so this can never change.
     pub fn id(&self) -> &str {
         let id = self.json[BEFORE_ID.len()..].split(|byte| *byte == b'"').next();
         id.and_then(|id| str::from_utf8(id).ok()).expect("the JSON begins with the id")
@@ -57,11 +66,13 @@ impl Event {
     fn new(
         (timestamp, account): (Timestamp, AccountId),
         identity: &[&[u8]],
+        ids: Option<TenantIds>,
         fields: &impl Serialize,
     ) -> Self {
         let mut hash = Context::new(&SHA256);
         hash.update(&account.0.to_be_bytes());
-        for part in identity {
+        let tenant = ids.filter(|it| it.switch < timestamp).map(|it| it.tenant.0.to_be_bytes());
+        for part in identity.iter().copied().chain(tenant.as_ref().map(|it| &it[..])) {
             hash.update(&(part.len() as u16).to_be_bytes());
             hash.update(part);
         }
@@ -82,25 +93,16 @@ impl Event {
 }
 
 impl Event {
-    /// That of a change, in books whose id switch is at this moment, if it may have come before the change.
-    pub(crate) fn of_change(event: &feed::Event, switch: Option<Timestamp>) -> Self {
+    /// That of a change.
+    pub(crate) fn of_change(event: &feed::Event, ids: Option<TenantIds>) -> Self {
         let change = proto::Change::from(event);
         let [id, hold] = [&change.id, &change.hold].map(|it| it.as_deref().unwrap_or_default());
         let identity = [&change.kind, id, hold].map(str::as_bytes);
-        let place = (event.timestamp, event.account());
-        let Some(first) = event.excerpted_for().filter(|_| is_after(switch, event.timestamp))
-        else {
-            return Self::new(place, &identity, &change);
-        };
-        // A tenant's span can grow, which must alter the id only if it alters the event.
-        let shown = iter::once(first.0).chain(change.legs.iter().map(|leg| leg.account));
-        let shown = Vec::from_iter(shown.map(u64::to_be_bytes));
-        let identity = identity.into_iter().chain(shown.iter().map(|it| &it[..]));
-        Self::new(place, &Vec::from_iter(identity), &change)
+        Self::new((event.timestamp, event.account()), &identity, ids, &change)
     }
 
-    /// The same for an entry.
-    pub(crate) fn of_entry(entry: &AccountEntry, switch: Option<Timestamp>) -> Self {
+    /// That of an entry.
+    pub(crate) fn of_entry(entry: &AccountEntry, ids: Option<TenantIds>) -> Self {
         let AccountEntry { account, currency, place, entry } = entry;
         let fields = EntryFields {
             kind: "entry",
@@ -108,14 +110,8 @@ impl Event {
             currency: currency.to_string(),
             entry: proto::Entry::of(entry, true, true),
         };
-        let is_bare = entry.transfer.is_none() && is_after(switch, entry.timestamp);
-        let kind: &[u8] = if is_bare { b"bare entry" } else { b"entry" };
-        Self::new((entry.timestamp, *account), &[kind, &place.to_be_bytes()], &fields)
+        Self::new((entry.timestamp, *account), &[b"entry", &place.to_be_bytes()], ids, &fields)
     }
-}
-
-fn is_after(switch: Option<Timestamp>, timestamp: Timestamp) -> bool {
-    switch.is_some_and(|switch| switch < timestamp)
 }
 
 #[cfg(test)]
@@ -128,7 +124,7 @@ pub(crate) mod tests {
     pub fn payment(timestamp: u64, payer: u64, id: &str) -> Event {
         let legs = [Leg::new(AccountId(payer), -5), Leg::new(AccountId(1000), 5)];
         let kind = Kind::Transfer(Transfer::new(TransferId::new(id).unwrap(), legs).unwrap());
-        Event::of_change(&feed::Event { timestamp: Timestamp(timestamp), kind }, Some(Timestamp(1)))
+        Event::of_change(&feed::Event { timestamp: Timestamp(timestamp), kind }, None)
     }
 
     #[test]
@@ -143,46 +139,68 @@ pub(crate) mod tests {
         }
     }
 
-    /// What the tenant with this span sees at 17 of a payment by the accounts 1, 100, 150 and 200.
-    fn excerpt(span: &str, switch: Option<u64>) -> Event {
-        let legs = [(1, -1), (100, -30), (150, -9), (200, -70), (2, 110)];
+    fn ids(tenant: u64, switch: u64) -> Option<TenantIds> {
+        Some(TenantIds { tenant: AccountId(tenant), switch: Timestamp(switch) })
+    }
+
+    /// What the tenant with this span sees at 17 of a payment by `payer`, 120, 150 and 200 to 299.
+    fn seen(payer: u64, span: &str, switch: u64) -> Event {
+        let legs = [(payer, -1), (120, -30), (150, -9), (200, -70), (299, 110)];
         let legs = legs.map(|(account, amount)| Leg::new(AccountId(account), amount));
         let Transaction { id, memo, .. } =
             Transfer::new(TransferId::new("fees").unwrap(), legs).unwrap().transaction();
-        let memo = span.parse::<Tenant>().unwrap().excerpt(&id, &memo).unwrap();
-        let body = CommittedBody::Outside { id: id.clone().into(), memo: memo.into() };
+        let tenant: Tenant = span.parse().unwrap();
+        let body = if legs.iter().all(|leg| tenant.has(leg.account)) {
+            CommittedBody::Memo(memo)
+        } else {
+            let memo = tenant.excerpt(&id, &memo).unwrap().into();
+            CommittedBody::Outside { id: id.clone().into(), memo }
+        };
         let event = feed::Event::decode(&Committed { timestamp: Timestamp(17), key: id, body });
-        Event::of_change(&event.unwrap(), switch.map(Timestamp))
+        Event::of_change(&event.unwrap(), ids(tenant.namespace().0, switch))
     }
 
     #[test]
     fn an_excerpt_has_an_id_of_its_own_only_after_the_switch() {
         let whole = payment(17, 1, "fees");
-        for switch in [None, Some(17), Some(18)] {
-            assert_eq!(excerpt("100-199", switch).id(), whole.id());
+        for switch in [17, 18] {
+            assert_eq!(seen(1, "100-199", switch).id(), whole.id());
         }
-        let after = |span| excerpt(span, Some(16));
-        assert_eq!(after("100-199").id(), "17-b44a9e53c1aa9436970eee43f6805379");
-        assert_eq!(after("100-150"), after("100-199"));
-        for other in [whole, after("100-149"), after("200-299")] {
-            assert_ne!(other.id(), after("100-199").id());
+        let after = seen(1, "100-199", 16);
+        assert_eq!(after.id(), "17-79e1ac1f12fbbe670ca681f7151b46b0");
+        for other in [whole, seen(1, "200-299", 16)] {
+            assert_ne!(other.id(), after.id());
+        }
+        assert_ne!(seen(100, "100-199", 16).id(), payment(17, 100, "fees").id());
+    }
+
+    #[test]
+    fn a_change_keeps_its_id_when_a_wider_span_shows_more_of_it() {
+        for payer in [1, 100] {
+            let narrow = seen(payer, "100-149", 16);
+            for wide in ["100-199", "100-299"].map(|span| seen(payer, span, 16)) {
+                assert_ne!(wide.json, narrow.json);
+                assert_eq!(wide.id(), narrow.id());
+            }
         }
     }
 
     #[test]
-    fn an_entry_without_its_transfer_has_an_id_of_its_own_only_after_the_switch() {
-        let (id, account) = (TransferId::new("gift").unwrap(), AccountId(100));
-        let legs = [Leg::new(AccountId(1), -5), Leg::new(account, 5)];
+    fn a_tenants_entry_has_one_id_with_or_without_its_transfer() {
+        let (id, payer, account) =
+            (TransferId::new("gift").unwrap(), AccountId(150), AccountId(100));
+        let legs = [Leg::new(payer, -5), Leg::new(account, 5)];
         let transfer = Transfer::new(id.clone(), legs).unwrap();
-        let id_of = |transfer: Option<&Transfer>, switch| {
-            let (transfer, timestamp) = (transfer.cloned().map(Into::into), Timestamp(17));
-            let (payer, id) = (AccountId(1), id.clone());
+        for transfer in [Some(transfer), None] {
+            let (id, transfer, timestamp) = (id.clone(), transfer.map(Into::into), Timestamp(17));
             let entry = Entry { payer, id, amount: 5, balance: 5, timestamp, transfer, legs: None };
             let entry = AccountEntry { account, currency: legs[0].currency, place: 0, entry };
-            Event::of_entry(&entry, Some(Timestamp(switch))).id().to_owned()
-        };
-        let released = [id_of(Some(&transfer), 16), id_of(Some(&transfer), 17), id_of(None, 17)];
-        assert_eq!(released, ["17-10387ba2c5510448ec6507560e150691"; 3]);
-        assert_eq!(id_of(None, 16), "17-55b6ac14a9bedfe56f13d0b643e8649d");
+            let id_for = |ids| Event::of_entry(&entry, ids).id().to_owned();
+            assert_eq!(
+                [None, ids(100, 17)].map(id_for),
+                ["17-10387ba2c5510448ec6507560e150691"; 2]
+            );
+            assert_eq!(id_for(ids(100, 16)), "17-dbb6da3854b6f2bb6f892fe609700c49");
+        }
     }
 }

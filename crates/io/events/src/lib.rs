@@ -34,7 +34,7 @@ use tally_client::{Cursor, Invalid, Timestamp};
 
 pub use self::{
     delivery::Delivery,
-    event::Event,
+    event::{Event, TenantIds},
     sink::SinkArgs,
     source::{EventPage, Selection, Source},
 };

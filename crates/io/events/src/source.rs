@@ -8,7 +8,7 @@ use tally_client::{
     until_answered,
 };
 
-use crate::Event;
+use crate::{Event, TenantIds};
 
 /// With nothing to deliver, the cursor advances this often.
 const WAIT: Duration = Duration::from_millis(200);
@@ -32,6 +32,7 @@ pub struct Selection {
 #[derive(Debug)]
 pub struct Source {
     feed: EitherFeed,
+    tenant: Option<AccountId>,
     id_switch: IdSwitch,
     end: Timestamp,
     has_ended: bool,
@@ -59,7 +60,8 @@ impl Source {
             false => EitherFeed::Changes(client.feed(accounts, start)?.into()),
             true => EitherFeed::Entries(client.entry_feed(accounts, start)?.into()),
         };
-        Ok(Self { feed, id_switch: IdSwitch::of(client.clone()), end, has_ended: false })
+        let (tenant, id_switch) = (client.namespace(), IdSwitch::of(client.clone()));
+        Ok(Self { feed, tenant, id_switch, end, has_ended: false })
     }
 
     /// Where the next page begins.
@@ -89,10 +91,11 @@ impl Source {
         Ok(Some(page))
     }
 
-    /// What one of its pages needs to [be encoded](EventPage::encode). It asks only if a tenant sees some of that in part.
-    pub async fn id_switch(&mut self, page: &EventPage) -> Result<Option<Timestamp>, Error> {
-        let Some(last) = page.last_partial() else { return Ok(None) };
-        until_answered(async || self.id_switch.moment(last).await).await
+    /// What one of its pages needs to [be encoded](EventPage::encode). Only a tenant's source asks the cluster.
+    pub async fn tenant_ids(&mut self, page: &EventPage) -> Result<Option<TenantIds>, Error> {
+        let Some((tenant, last)) = self.tenant.zip(page.last_timestamp()) else { return Ok(None) };
+        let switch = until_answered(async || self.id_switch.moment(last).await).await?;
+        Ok(switch.map(|switch| TenantIds { tenant, switch }))
     }
 
     /// Takes off what is later than the end.
@@ -123,27 +126,18 @@ impl EventPage {
         }
     }
 
-    fn last_partial(&self) -> Option<Timestamp> {
+    fn last_timestamp(&self) -> Option<Timestamp> {
         match self {
-            Self::Changes(page) => {
-                page.events.iter().rfind(|it| it.excerpted_for().is_some()).map(|it| it.timestamp)
-            }
-            Self::Entries(page) => {
-                let mut entries = page.events.iter().map(|it| &it.entry);
-                entries.rfind(|it| it.transfer.is_none()).map(|it| it.timestamp)
-            }
+            Self::Changes(page) => page.events.last().map(|it| it.timestamp),
+            Self::Entries(page) => page.events.last().map(|it| it.entry.timestamp),
         }
     }
 
-    /// Gives each item its id and its JSON. The `switch` is what [`Source::id_switch`] says of this page.
-    pub fn encode(&self, switch: Option<Timestamp>) -> Vec<Event> {
+    /// Gives each item its id and its JSON. The `ids` are what [`Source::tenant_ids`] says of this page.
+    pub fn encode(&self, ids: Option<TenantIds>) -> Vec<Event> {
         match self {
-            Self::Changes(page) => {
-                page.events.iter().map(|it| Event::of_change(it, switch)).collect()
-            }
-            Self::Entries(page) => {
-                page.events.iter().map(|it| Event::of_entry(it, switch)).collect()
-            }
+            Self::Changes(page) => page.events.iter().map(|it| Event::of_change(it, ids)).collect(),
+            Self::Entries(page) => page.events.iter().map(|it| Event::of_entry(it, ids)).collect(),
         }
     }
 }

@@ -84,17 +84,6 @@ impl Event {
         }
     }
 
-    /// If it is an [excerpt](crate::excerpt), the first of the tenant's accounts that its transfer or its hold debits.
-    pub fn excerpted_for(&self) -> Option<AccountId> {
-        let transfer = match &self.kind {
-            Kind::Transfer(transfer) | Kind::Capture { transfer, .. } => transfer,
-            Kind::Hold(hold) | Kind::Void(hold) => hold.transfer(),
-            Kind::Adjustment(adjustment) => adjustment.before().hold().transfer(),
-            Kind::Opening(_) | Kind::Amendment(_) | Kind::Period(_) => return None,
-        };
-        transfer.is_excerpt().then(|| transfer.payers_leg().account)
-    }
-
     /// Its place among the events with its timestamp. A closing comes after its sweep.
     pub(super) fn place_in_batch(&self) -> Option<u32> {
         match &self.kind {
