@@ -23,6 +23,9 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_millis(500);
 /// When no node at all has been heard for this long after a ping, those that owe replies get no new calls.
 const CUT_OFF_TIMEOUT: Duration = Duration::from_millis(450);
 
+/// With more lag than this, pings are paid from the budget.
+const MAX_LAG_FOR_FREE_PINGS: Duration = Duration::from_millis(250);
+
 /// Whom to ping about a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Ping {
@@ -326,7 +329,12 @@ impl Peers {
         if is_cut_off && peer.owed > 0 && !mem::replace(&mut peer.suspected, true) {
             findings.unheard.push(node);
         }
-        let judgement = peer.judge(now, is_remote.then_some(&self.lag));
+        let lag = if is_remote { self.lag.at(now) } else { Duration::ZERO };
+        let is_late = lag > MAX_LAG_FOR_FREE_PINGS;
+        // The ping of a node that is down shows at once when a whole cluster is back.
+        let is_free = !is_late || peer.is_down && self.lag.queueing() <= MAX_LAG_FOR_FREE_PINGS;
+        let try_pay = || is_free || self.budget.try_probe(now, lag);
+        let judgement = peer.judge(now, is_remote.then_some(&self.lag), try_pay);
         if is_remote && peer.awaits_comparison(&self.lag) {
             self.lag.ask(now, node);
         }
@@ -344,6 +352,7 @@ impl Peers {
         if judgement != Judgement::None
             && !self.is_direct(node)
             && self.lag.stalled_since().is_none()
+            && (!is_late || self.try_probe(now))
         {
             findings.pings.push((node, Ping::Indirect));
         }

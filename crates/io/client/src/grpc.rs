@@ -59,7 +59,8 @@ const QUEUED_MESSAGES: usize = 4096;
 /// be many nodes to keep dialling.
 const RECONNECT_PAUSE: (Duration, Duration) =
     (Duration::from_millis(50), Duration::from_millis(400));
-const REFRESH_PAUSE: Duration = Duration::from_millis(250);
+/// Each refresh makes several connections. The pause after one that brings no news grows from the first duration to the second.
+const REFRESH_PAUSE: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(2));
 /// How many addresses are tried at once, unless more were given.
 const MAX_ASKED: usize = 8;
 const OTHER_CLUSTER: &str = "a node of another cluster is at its address";
@@ -260,13 +261,19 @@ impl Book {
     }
 
     async fn keep_current(self: Arc<Self>, inbox: Inbox) {
+        let mut pause = REFRESH_PAUSE.0;
         loop {
             self.doubted.notified().await;
-            if let Ok(seeds) = self.refresh().await {
+            let (began, known) = (Instant::now(), self.addresses.lock().clone());
+            let refreshed = self.refresh().await;
+            let is_same = refreshed.is_ok() && *self.addresses.lock() == known;
+            if let Ok(seeds) = refreshed {
                 inbox.set_seeds(seeds);
                 inbox.set_zones(self.zones());
             }
-            sleep(REFRESH_PAUSE).await;
+            pause = if is_same { (pause * 2).min(REFRESH_PAUSE.1) } else { REFRESH_PAUSE.0 };
+            // A late network must not get more connections for being late.
+            sleep(pause.max(began.elapsed())).await;
         }
     }
 

@@ -119,8 +119,13 @@ impl Peer {
         is_due
     }
 
-    /// There is no `lag` on the way to the caller's home.
-    pub fn judge(&mut self, now: Uptime, lag: Option<&Lag>) -> Judgement {
+    /// There is no `lag` on the way to the caller's home. Only a ping that follows a missed one needs no `try_pay`.
+    pub fn judge(
+        &mut self,
+        now: Uptime,
+        lag: Option<&Lag>,
+        try_pay: impl FnOnce() -> bool,
+    ) -> Judgement {
         let (quiet, is_relied_on) = (now - self.quiet_since, self.is_relied_on());
         let stretch = |timeout: Duration| lag.map_or(timeout, |it| timeout.max(it.queueing() * 2));
         let judgement = match &mut self.silence {
@@ -140,7 +145,7 @@ impl Peer {
                     stretch(if is_calm { PING_INTERVAL_IF_PROBED } else { PING_INTERVAL });
                 // The ping of a node that is down only has its connection tried, and is never late.
                 let must_wait = !self.is_down && lag.is_some_and(|it| it.stalled_since().is_some());
-                if (self.owed == 0 && !self.missed) || quiet < timeout || must_wait {
+                if (self.owed == 0 && !self.missed) || quiet < timeout || must_wait || !try_pay() {
                     return Judgement::None;
                 }
                 Judgement::Quiet

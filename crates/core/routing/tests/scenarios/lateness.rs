@@ -107,3 +107,23 @@ fn a_caller_that_hears_nobody_still_reads_the_past_at_home() {
     assert_eq!(world.ask(read(5, When::At(Timestamp(9)))), DONE);
     assert_eq!(world.servers, [3]);
 }
+
+/// On a late network, connections time out too.
+#[test]
+fn nodes_that_are_down_are_pinged_within_the_budget_while_answers_are_late() {
+    let (mut world, _) = World::warm(None);
+    world.set(4..=10, Mood::Dead);
+    let stale = When::At(Timestamp(9));
+    world.router.learn(route(2, 2, 1..100, &[1, 2, 3]));
+    world.router.learn(route(3, 2, 100..255, &[4, 5, 6, 7, 8]));
+    world.run(10);
+    assert_eq!(world.ask(write(5)), DONE);
+    world.lag = 400;
+    for _ in 0..200 {
+        world.submit(write(5));
+        world.submit(read(150, stale));
+        world.run(50);
+    }
+    let Counters { pings, .. } = world.router.counters();
+    assert!(pings < 100, "{pings}");
+}
