@@ -76,5 +76,7 @@ The first pauses look 50 ms worse. Under the standard mix much rests on which le
 - While every answer is late, a node that has really stopped is left later, in proportion.
 - A caller that has heard nobody for seconds asks two nodes a second. So if its pings were lost, it can take a second longer to notice that the network is back.
 - In a cluster with no relays, a cold cache still costs a probe for each few routes. In the first 5 s of `storm.py`, before its hold, that is 0.44 for each request. Those probes are paid from the budget once the lag passes 500 ms.
-- A Rust client whose connection fails, or takes over 3 s to make, asks up to eight nodes for the members, as often as four times a second. No budget covers that.
+- A Rust client whose connection fails, or takes over 3 s to make, asks up to eight nodes for the members, at first four times a second, and every two seconds once that brings no news. No budget covers that.
+- New clients that share nothing miss the target while they connect. Five hundred of them, on thirty nodes and a link with room for 25 times one client's bytes, failed nothing, but sent 0.75 extra calls for each request in their first 5 s.
+  A connection that is slow to open probably looks like one silent node. A thousand, with room for five times, collapsed with a ping for each request. Pings are since paid from the budget once the lag passes 250 ms, and that run was not repeated.
 - Each of a gateway's tasks has its own connections, and so its own view and budget.

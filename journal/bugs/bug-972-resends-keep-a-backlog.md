@@ -16,7 +16,7 @@ A call is sent again only once its own node has replied to one that was sent a s
 
 ## Cost
 
-Where many calls are lost on a link that stays up, only a tenth of the rate and ten a second more are sent again. The rest wait their turn, or fail at their deadline. Decisions and their recovery are exempt.
+Where many calls are lost on a link that stays up, they are sent again over several round trips, and not at once ([bug 1282](bug-1282-short-cut-fails-a-batch.md)). Decisions and their recovery are exempt.
 
 ## Test
 

@@ -1,7 +1,8 @@
 //! A retry budget: what routers may send beyond their callers' requests.
 //!
 //! Each request earns a tenth of a resend or a probe, and a hundredth of a page of routes. Savings soon lapse, so
-//! that a calm hour does not pay for a storm. A caller with few requests would earn too little to find a new
+//! that a calm hour does not pay for a storm. A resend that turns out to have been needed earns two more, as in TCP's slow start.
+//! A caller with few requests would earn too little to find a new
 //! leader, so there is also an allowance by time, which shrinks as answers grow late.
 
 use std::time::Duration;
@@ -33,6 +34,10 @@ impl Budget {
     pub fn earn(&mut self) {
         self.savings = self.savings.saturating_add(1);
         self.towards_page = self.towards_page.saturating_add(1);
+    }
+
+    pub fn reward_resend(&mut self) {
+        self.savings = self.savings.saturating_add(2 * REQUESTS_PER_CALL);
     }
 
     pub fn tick(&mut self, now: Uptime) {

@@ -49,6 +49,8 @@ pub(crate) struct Findings {
     pub given_up: Vec<(NodeId, Uptime)>,
     /// Nodes that are newly suspected, but no more than all others.
     pub unheard: Vec<NodeId>,
+    /// One of those has been heard again.
+    pub has_reunion: bool,
 }
 
 /// What a router, or all the routers of a pool, know of the nodes.
@@ -156,6 +158,11 @@ impl Peers {
         let has_passed = peer.replied_through >= time;
         peer.is_ping_wanted |= !has_passed && peer.last_ping() < time;
         has_passed
+    }
+
+    /// When `node` was last heard again, after a time when no node was.
+    pub fn reunited_at(&mut self, node: NodeId) -> Option<Uptime> {
+        self.peer(node).reunited_at
     }
 
     /// A call is no longer waiting for this node, whether or not it was answered.
@@ -327,7 +334,11 @@ impl Peers {
         let is_cut_off = is_remote && self.lag.cut_off_for(now) >= self.stretch(CUT_OFF_TIMEOUT);
         let peer = &mut self.all[usize::from(node.0)];
         if is_cut_off && peer.owed > 0 && !mem::replace(&mut peer.suspected, true) {
+            peer.is_unheard = true;
             findings.unheard.push(node);
+        }
+        if !peer.suspected && mem::take(&mut peer.is_unheard) {
+            (peer.reunited_at, findings.has_reunion) = (Some(now), true);
         }
         let lag = if is_remote { self.lag.at(now) } else { Duration::ZERO };
         let is_late = lag > MAX_LAG_FOR_FREE_PINGS;
@@ -342,7 +353,11 @@ impl Peers {
         if judgement == Judgement::Overdue && peer.owed > 0 {
             findings.overdue.push(node);
         }
-        let is_wanted = mem::take(&mut peer.is_ping_wanted);
+        // Its last ping may have been lost while no node was heard.
+        let may_be_back = peer.is_unheard
+            && self.lag.stalled_since().is_none()
+            && now - peer.last_ping() > PING_INTERVAL;
+        let is_wanted = mem::take(&mut peer.is_ping_wanted) || may_be_back && peer.owed > 0;
         if judgement == Judgement::Stopped {
             findings.given_up.extend(self.suspect(node).into_iter().map(|node| (node, now)));
         }

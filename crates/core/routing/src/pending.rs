@@ -106,6 +106,8 @@ pub(crate) struct Pending<T> {
     pub relayed: bool,
     /// What became of the one before, if that went through a relay.
     pub relay_failure: Option<RelayFailure>,
+    /// The newest was paid for from the budget.
+    pub was_paid_for: bool,
     /// The newest took a detour through this node.
     pub via: Option<NodeId>,
     pub doubts: Doubts,
@@ -132,6 +134,7 @@ impl<T> Pending<T> {
             held_since: Uptime::ZERO,
             relayed: false,
             relay_failure: None,
+            was_paid_for: false,
             via: None,
             doubts: Doubts::default(),
             follows_doubt: false,
@@ -150,6 +153,7 @@ impl<T> Pending<T> {
             self.held_since = now;
         }
         self.copies += 1;
+        self.was_paid_for = false;
         self.doubts.note_sent(self.copies);
     }
 

@@ -291,6 +291,11 @@ impl<T> Router<T> {
             && (to == from || reply.result.is_ok())
         {
             self.peers.timed(now, to, at);
+            // An earlier copy that was only slow would have been answered first.
+            if pending.was_paid_for && reply.result.is_ok() && now - at < RESEND_AFTER {
+                self.peers.budget.reward_resend();
+                self.sweep_at = now;
+            }
         }
     }
 
@@ -353,7 +358,7 @@ impl<T> Router<T> {
         self.spread_news(now);
         self.decode_old_first_copies(now);
         self.leave_silent_nodes(now, findings);
-        if now >= self.sweep_at {
+        if now >= self.sweep_at || findings.has_reunion {
             self.sweep(now);
         }
         while let Some(&Reverse((_, serial))) = self.sleepers.peek().filter(|top| top.0.0 <= now) {

@@ -59,6 +59,9 @@ pub(super) struct Peer {
     /// A call may have been lost, which the answer to a ping would show.
     pub is_ping_wanted: bool,
     pub suspected: bool,
+    /// It was suspected because no node at all was heard. The time is when that last ended.
+    pub is_unheard: bool,
+    pub reunited_at: Option<Uptime>,
     /// Its connection has broken, and it has not been heard since.
     pub is_down: bool,
     /// A call went elsewhere because of the suspicion, so it is worth finding out if that holds.

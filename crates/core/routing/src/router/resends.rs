@@ -9,6 +9,8 @@ use crate::pending::{Pending, RESEND_AFTER, RelayFailure, RequestState};
 
 /// A call may be lost, and not just queued, once its node has replied to one that was sent this much later.
 const OVERTAKEN_BY: Duration = RESEND_AFTER.checked_div(2).unwrap();
+/// After a time when no node was heard, what a node still owes this long after it is heard again is probably lost.
+const REUNION_TIMEOUT: Duration = Duration::from_millis(200);
 /// A call that is due but cannot be sent again yet is looked at this often.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -51,9 +53,13 @@ impl<T> Router<T> {
             match pending.state {
                 _ if now >= pending.deadline => due.push(*serial),
                 RequestState::Sent { to, at, .. } if !pending.is_probe() => {
-                    let due_at = at + self.peers.stretch(pending.timeout());
+                    let (mut due_at, mut later) =
+                        (at + self.peers.stretch(pending.timeout()), at + OVERTAKEN_BY);
+                    if let Some(heard) = self.peers.reunited_at(to).filter(|heard| at < *heard) {
+                        (due_at, later) = (heard + self.peers.stretch(REUNION_TIMEOUT), heard);
+                    }
                     next = next.min(if now < due_at { due_at } else { now + RECHECK_INTERVAL });
-                    if now >= due_at && self.peers.has_passed(to, at + OVERTAKEN_BY) {
+                    if now >= due_at && self.peers.has_passed(to, later) {
                         due.push(*serial);
                     }
                 }
@@ -68,6 +74,7 @@ impl<T> Router<T> {
                 self.expire(now, serial);
             } else if pending.frees_rows() || self.peers.try_resend(now) {
                 self.unanswered(now, serial);
+                self.pending.get_mut(&serial).into_iter().for_each(|it| it.was_paid_for = true);
             }
         }
         self.pending.shrink();

@@ -127,3 +127,19 @@ fn nodes_that_are_down_are_pinged_within_the_budget_while_answers_are_late() {
     let Counters { pings, .. } = world.router.counters();
     assert!(pings < 100, "{pings}");
 }
+
+/// Bug 1282.
+#[test]
+fn every_call_that_a_short_cut_has_lost_is_sent_again() {
+    for (cut, within) in [(250, 2400), (1000, 1900)] {
+        let (mut world, _) = World::warm(None);
+        world.set(1..=10, Mood::Frozen);
+        let tokens = Vec::from_iter((0..500).map(|_| world.submit(write(5))));
+        world.run(cut);
+        world.set(1..=10, Mood::Serving);
+        for token in tokens {
+            let (at, answer) = world.finish(token);
+            assert!(answer == DONE && at <= within, "{answer:?} at {at} ms");
+        }
+    }
+}
