@@ -23,6 +23,9 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_millis(500);
 /// When no node at all has been heard for this long after a ping, those that owe replies get no new calls.
 const CUT_OFF_TIMEOUT: Duration = Duration::from_millis(450);
 
+/// With more lag than this, pings are paid from the budget.
+const MAX_LAG_FOR_FREE_PINGS: Duration = Duration::from_millis(250);
+
 /// Whom to ping about a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Ping {
@@ -46,6 +49,8 @@ pub(crate) struct Findings {
     pub given_up: Vec<(NodeId, Uptime)>,
     /// Nodes that are newly suspected, but no more than all others.
     pub unheard: Vec<NodeId>,
+    /// One of those has been heard again.
+    pub has_reunion: bool,
 }
 
 /// What a router, or all the routers of a pool, know of the nodes.
@@ -153,6 +158,11 @@ impl Peers {
         let has_passed = peer.replied_through >= time;
         peer.is_ping_wanted |= !has_passed && peer.last_ping() < time;
         has_passed
+    }
+
+    /// When `node` was last heard again, after a time when no node was.
+    pub fn reunited_at(&mut self, node: NodeId) -> Option<Uptime> {
+        self.peer(node).reunited_at
     }
 
     /// A call is no longer waiting for this node, whether or not it was answered.
@@ -324,9 +334,18 @@ impl Peers {
         let is_cut_off = is_remote && self.lag.cut_off_for(now) >= self.stretch(CUT_OFF_TIMEOUT);
         let peer = &mut self.all[usize::from(node.0)];
         if is_cut_off && peer.owed > 0 && !mem::replace(&mut peer.suspected, true) {
+            peer.is_unheard = true;
             findings.unheard.push(node);
         }
-        let judgement = peer.judge(now, is_remote.then_some(&self.lag));
+        if !peer.suspected && mem::take(&mut peer.is_unheard) {
+            (peer.reunited_at, findings.has_reunion) = (Some(now), true);
+        }
+        let lag = if is_remote { self.lag.at(now) } else { Duration::ZERO };
+        let is_late = lag > MAX_LAG_FOR_FREE_PINGS;
+        // The ping of a node that is down shows at once when a whole cluster is back.
+        let is_free = !is_late || peer.is_down && self.lag.queueing() <= MAX_LAG_FOR_FREE_PINGS;
+        let try_pay = || is_free || self.budget.try_probe(now, lag);
+        let judgement = peer.judge(now, is_remote.then_some(&self.lag), try_pay);
         if is_remote && peer.awaits_comparison(&self.lag) {
             self.lag.ask(now, node);
         }
@@ -334,7 +353,11 @@ impl Peers {
         if judgement == Judgement::Overdue && peer.owed > 0 {
             findings.overdue.push(node);
         }
-        let is_wanted = mem::take(&mut peer.is_ping_wanted);
+        // Its last ping may have been lost while no node was heard.
+        let may_be_back = peer.is_unheard
+            && self.lag.stalled_since().is_none()
+            && now - peer.last_ping() > PING_INTERVAL;
+        let is_wanted = mem::take(&mut peer.is_ping_wanted) || may_be_back && peer.owed > 0;
         if judgement == Judgement::Stopped {
             findings.given_up.extend(self.suspect(node).into_iter().map(|node| (node, now)));
         }
@@ -344,6 +367,7 @@ impl Peers {
         if judgement != Judgement::None
             && !self.is_direct(node)
             && self.lag.stalled_since().is_none()
+            && (!is_late || self.try_probe(now))
         {
             findings.pings.push((node, Ping::Indirect));
         }
