@@ -368,6 +368,7 @@ Most of these changed because a command now refuses what it used to guess.
 | The script of bug 1010 | It no longer reads the runbook. It adds a new customer, older numbers, a switch and an upgrade |
 | `reopened_under_another_number.py`; `follower_ends.py` and `restore_unarchives.py` | Their set-up gives `--no-tokens`, or `--allow-empty-place` |
 | `ports/moving_in`, and three scripts in `imports/` | They watched half an import by the feed, which is now refused. They use a digest, the action log or a backup's count |
+| `events/tenants_ids.py`, and the unit tests of ids | They no longer expect one id for an event that several readers see whole (bug 1300). The script now wants no repeated id at all, and the same ids in a replay |
 | `events/histories.py` | A new name that waited on a blank cluster must exit with 3, and then get every event from the offered cursor |
 | `status_fails_and_says_why_until_an_interrupted_restore_is_finished` | Afterwards `status` must not say "unfinished". The word was "restore", which a new note has |
 | `a_secure_node_wants_tls_and_a_live_token_that_may_audit` | A revoked token's session ends, so its error is FATAL |

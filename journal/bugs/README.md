@@ -385,6 +385,7 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [973](bug-973-sound-relays-are-blamed.md): one slow range makes callers leave every sound relay
 - [991](bug-991-statement-from-an-older-node.md): a library took an older node's answer to another question
 - [1280](bug-1280-patience-doubles-at-cut-off-nodes.md): a library's patience doubles at each cut-off node
+- [1282](bug-1282-short-cut-fails-a-batch.md): a cut of a quarter of a second fails most of a batch
 
 ## The console, `status` and the commands
 
@@ -596,3 +597,5 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [1062](bug-1062-declined-excerpt.md): an import's decline with an unchecked memo panicked the node that validated it
 - [1301](bug-1301-moment-within-an-import.md): a reader that met silent nodes took a moment within an import
 - [1302](bug-1302-later-hold-takes-an-earlier-round.md): an import let a later hold overtake one that waited for its payee
+- [1300](bug-1300-ids-change-with-a-span.md): after a tenant's span grew, repeated events had new ids
+- [1323](bug-1323-catalog-names.md): columns of catalog queries lost PostgreSQL's names

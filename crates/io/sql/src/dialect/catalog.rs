@@ -218,7 +218,7 @@ impl VisitorMut for Rewriter {
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
-        name_calls(select);
+        name_computed_columns(select);
         ControlFlow::Continue(())
     }
 
@@ -245,14 +245,25 @@ impl VisitorMut for Rewriter {
 }
 
 /// Names `count(*)` as PostgreSQL would: `count`.
-fn name_calls(select: &mut Select) {
+fn name_computed_columns(select: &mut Select) {
     for (position, item) in select.projection.iter_mut().enumerate() {
-        if let SelectItem::UnnamedExpr(expr @ Expr::Function(_)) = item
+        if let SelectItem::UnnamedExpr(expr) = item
+            && !is_column(expr)
             && let Ok(name) = title(expr)
         {
             let alias = Ident::with_quote('"', format!("{name}{HIDDEN}{position}"));
             *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
         }
+    }
+}
+
+/// DataFusion names a column rightly, even through a cast.
+fn is_column(expression: &Expr) -> bool {
+    match expression {
+        Expr::Cast { expr, .. } | Expr::Nested(expr) => is_column(expr),
+        Expr::Identifier(name) => name.quote_style.is_some() || folded(name) != "current_schema",
+        Expr::CompoundIdentifier(_) => true,
+        _ => false,
     }
 }
 
