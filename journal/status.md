@@ -3,11 +3,38 @@
 All testers, fixers and reviewers named here are language models. [The known issues](../README.md#known-issues) list the open bugs, and [tests/faults](../tests/faults/README.md) has the cases.
 [The fixes](fixes.md) and [the testers' reports](testers.md) have what came before, and the reports have leads that nobody has tried.
 
+## Since 7d3d3572
+
+[The changelog](../CHANGELOG.md#unreleased) has what is mended. 7d3d3572 is released, and its format 13 is frozen, with fixtures. Format 14 is not released, so its types may still change.
+
+**The 28 losses, wrong answers and holes that were known of 7d3d3572 have fixes,** and so has the storm of 5,000 clients on one machine. [Seven testers](testers.md#since-7d3d3572) then found 27 more bugs, of which the fixes had brought in seven.
+Every tester found some, so the list is not complete.
+
+**What the fixes leave,** each of which can still lose data or answer wrongly:
+
+| Bug | What remains |
+|---|---|
+| [1010](picked-ids.md) | An id that 7d3d3572 or an earlier release picked is not picked again after a disaster. Nor does a standby that is promoted at format 13 refuse anything |
+| 1019, 1020 | Nothing shows a rollback whose boot token is hidden, so a plan only states that condition. A volume that never served under a later release can still hide one |
+| 1202 | A rotation whose answer was lost can end a later one's token, unless its caller repeats its id first |
+| [1260](bugs/bug-1260-final-behind-a-successor.md) | A standby that cannot read its place goes by what it noted, and may call its books final behind a successor |
+| [1261](bugs/bug-1261-kept-claim-revives-a-token.md) | A revoked token comes back if a store kept only its last claim, and then lost that very manifest |
+| [1263](bugs/bug-1263-rehearsal-takes-the-place.md) | A rehearsal that is backed up to the real cluster's place is restored, and loaded by a standby, until that cluster's next backup |
+| [1301](import-gate.md#what-remains) | A node that cannot read the import's row can tell a moment within the import |
+| 802, 896, 901, 932, 934, 1130 | Some or all of each fix needs format 14 to be finalized |
+
+**No independent tester has tried** the fixes of bugs 1260 to 1265, 1280, 1282, 1300 to 1302, or 1320 to 1323. Nor has one read the last change to `events/tenants_ids.py`.
+
+**400 nodes were not run again.** On 7d3d3572 they failed a third of 60,000 transfers a second from 5,000 clients, and they have never carried the 150,000 that are asked of them.
+[On one machine](storms.md#measured) the storms' scripts now fail no request. Extra calls still pass 0.2 for each request while caches are cold. 1,000 new clients that shared nothing collapsed on a tight link, and that was not run again after pings came under the budget.
+
+**Not timed:** what any fix costs, but for the storms'. That includes the new Kafka library, the redaction of tenants' replies, and the import of a file with many captures into one payee.
+
+**Next,** in this order: 400 nodes; work for callers that have gone (974, 975); faults at the top rate (976 to 979); then [the other known issues](../README.md#known-issues).
+
 ## Where 0.2.0 stands
 
-[The changelog](../CHANGELOG.md#020) has what is built. Format 13 is not released, so its types may still change.
-
-**Two wrong answers are open:** [666](bugs/bug-666-recovery-from-the-first-second.md) and [703](bugs/bug-703-standby-takes-the-fenced-source.md). Both were staged after the last change to the code, and each entry has a design for its fix. They come before all else.
+[The changelog](../CHANGELOG.md#020) has what is built. This section is as of that release.
 
 **The number.** 68362ba6 held 500,000 transfers a second at a commit p99 of 38 to 43 ms, over 100 million transfers too ([the third table](the-third-table.md)). Nothing since has made the standard mix faster.
 bc9959f7, the present code, was not run at that rate. At 600,000 it refused nothing, with a p99 of 46, 53 and 48 ms in three minutes, and 77 ms over 100 million transfers ([the fourth table](the-fourth-table.md)).
@@ -122,12 +149,11 @@ Each of the six fault cases held in one more run, which was made to tell its cau
 
 ## Open bugs
 
-[The known issues](../README.md#known-issues) say what each does.
+[The known issues](../README.md#known-issues) say what each does. Nothing has been tried for those that are not named here.
 
 | Bug | What was tried |
 |---|---|
-| [666](bugs/bug-666-recovery-from-the-first-second.md), [703](bugs/bug-703-standby-takes-the-fenced-source.md) | They are what the fixes of 665 and 702 left |
-| [642](bugs/bug-642-oldest-first-at-a-split.md) | Nothing yet. It has shown only in the simulator, and has no test |
+| [642](bugs/bug-642-oldest-first-at-a-split.md) | Nothing yet |
 | [54](bugs/bug-54-unread-answers.md) | Smaller limits took the peak under sustained reads from 192 MiB to between 141 and 151, where 153 are allowed. Floods of the largest `Get` still exceed it. A fix that encodes values as they arrive was built, but came too late for any check |
 
 These are known too, and have no test that is expected to fail. Most are from reading.

@@ -10,6 +10,9 @@ All testers are language models.
 | Clients, SQL and imports | 7d3d3572 | Bugs 1220 to 1224 | Six random books read through every interface, three exports imported and compared, and about 290 queries against PostgreSQL |
 | The operator's tools | 7d3d3572 | Bugs 1240 to 1242 | |
 | The fixes of backups, promotions and restores | a39abe81 | Bugs 1260 to 1265. The fixes had brought in 1263 and 1264 | |
+| The fixes of storms, decoders, boot tokens and the log's replacement; clients' records again | a39abe81, 2bd625e3 | Bugs 1280 to 1282. The fixes had brought in 1280 and 1282 | 60,080 calls through 110 faults, 261 restarts and reboots, and 139 power cuts during salvages |
+| The fixes of trust, imports and events | 2bd625e3 | Bugs 1300 to 1302. A fix had brought in 1300 | 1,236 random files, 4,208 payments through renewals of certificates, and 11,078 events to Kafka through an upgrade and faults |
+| The fixes of tenants, connectors and places | 2bd625e3 and later | Bugs 1320 to 1323. The fixes had brought in 1321 and 1323 | The libraries of each release against the other's nodes, 1,200 random steps of tenants, and a follower through 18 unmounts |
 
 Their leads:
 
@@ -20,6 +23,13 @@ Their leads:
 - An import refuses `null` for `tags` or `legs`, and an offset such as `+0100`.
 - A forced debit of a tenant's account is missing from its action log if a lower account is debited too.
 - By reading, Go and Java send a credit limit of 0 in every opening, and Python and TypeScript send none.
+- After a cut healed, the last answer came up to 2.4 s later, against 0.2 s on 7d3d3572. A hold of 4 s and then a freeze once failed 15 requests. Both were before the fix of bug 1282.
+- Python and TypeScript piled up about 50 descriptors while all nodes were frozen. By reading, stuck searches can use up a pool's budget for probes.
+- By reading, a salvage moves a volume's `reserve` aside with the old log.
+- By reading, a node that is paused between its look at the import's row and at its clock, just as an import begins, tells a moment within it.
+- By reading, any auditor can still take a cursor's name of 7d3d3572 that was idle at the finalization. A Kafka sink that moves to a new name forgets its count of partitions.
+- Through `postgres_fdw`, an id with a NUL is misordered, and missed by `=`. psql's `\dO` gave an empty list, and is now an error.
+- 7d3d3572's `feed` drops `up_to` from a tenant's shared sweep on new nodes.
 - Not tried: gRPC, streams and users' keys with tenants, lying clocks, midnights, proxies and poolers.
 
 ## From 05fafd51 to 2fc6029d

@@ -14,6 +14,6 @@ Found by: a tester of connectors (a model). It was never released.
 
 Every column of such a query that is not a table's gets the name that PostgreSQL would give it.
 
-## Test
+## Tests
 
-`tests/faults/sql/catalog_names.py`.
+`a_column_keeps_the_name_that_it_is_given`, and `tests/faults/sql/catalog_names.py`.

@@ -31,6 +31,9 @@ fn a_column_keeps_the_name_that_it_is_given() {
         let query = format!(r#"SELECT min(1) AS "sum(usd)", 2 "count(*)", count(*) FROM {from}"#);
         let copied = cluster.sql(&format!("COPY ({query}) TO STDOUT CSV HEADER"));
         assert_eq!(copied.lines().next(), Some("sum(usd),count(*),count"));
+        let query = format!("SELECT count(*)::int, current_schema FROM {from}");
+        let copied = cluster.sql(&format!("COPY ({query}) TO STDOUT CSV HEADER"));
+        assert_eq!(copied.lines().next(), Some("count,current_schema"));
     }
 }
 
