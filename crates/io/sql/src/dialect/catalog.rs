@@ -22,7 +22,7 @@ use datafusion::{
 use super::{
     array, folded,
     misread::GivenNames,
-    names::{HIDDEN, title},
+    names::{HIDDEN, is_bare_call, title},
     rewrite::{expressions, flow},
     unsupported,
 };
@@ -261,8 +261,7 @@ fn name_computed_columns(select: &mut Select) {
 fn is_column(expression: &Expr) -> bool {
     match expression {
         Expr::Cast { expr, .. } | Expr::Nested(expr) => is_column(expr),
-        Expr::Identifier(name) => name.quote_style.is_some() || folded(name) != "current_schema",
-        Expr::CompoundIdentifier(_) => true,
+        Expr::Identifier(_) | Expr::CompoundIdentifier(_) => !is_bare_call(expression),
         _ => false,
     }
 }

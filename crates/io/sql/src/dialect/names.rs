@@ -36,6 +36,18 @@ pub fn column_name(expression: &Expr) -> Option<String> {
     }
 }
 
+/// A call with no parentheses, which the parser takes for a column.
+pub fn is_bare_call(expression: &Expr) -> bool {
+    match expression {
+        Expr::Identifier(name) => {
+            name.quote_style.is_none()
+                && matches!(&*folded(name), "current_schema" | "current_role")
+        }
+        Expr::Nested(inner) => is_bare_call(inner),
+        _ => false,
+    }
+}
+
 /// As PostgreSQL's `FigureColname`.
 pub fn title(expression: &Expr) -> Result<String> {
     let last_resort = || match expression {
@@ -109,7 +121,7 @@ pub fn name_columns(select: &mut Select, order: &mut [OrderByExpr]) -> Result<()
     }
     for (position, item) in select.projection.iter_mut().enumerate() {
         let SelectItem::UnnamedExpr(expr) = item else { continue };
-        if column_name(expr).is_some() {
+        if column_name(expr).is_some() && !is_bare_call(expr) {
             continue;
         }
         let name = title(expr)?;
