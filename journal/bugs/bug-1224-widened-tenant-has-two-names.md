@@ -12,7 +12,7 @@ A tenant's commit judged an unconfined caller's name or reference by the span of
 
 ## Fix
 
-It judges by the widest span on the list of namespaces. If it passes over a row as a stranger's, it commits on the condition that the list is unchanged. Most commits meet no such row, and do not touch the list.
+It judges by the widest span on the list of namespaces ([bug 1321](bug-1321-revoked-span-binds-for-good.md) changed that to the widest that has a token). If it passes over a row as a stranger's, it commits on the condition that the list is unchanged. Most commits meet no such row, and do not touch the list.
 
 That alone leaves a race: a new token can look a name up before any gateway has listed its span. So a look-up that finds something first has its span listed, and then reads again.
 

@@ -108,6 +108,17 @@ impl Tenant {
         self.first
     }
 
+    /// The same tenant, with every account that its span could grow to.
+    pub fn unbounded(self) -> Self {
+        Self { last: AccountId(u64::MAX), ..self }
+    }
+
+    /// The widest of its own span and those `others` that are the same tenant's.
+    pub fn widest_of(self, others: &[Self]) -> Self {
+        let own = others.iter().filter(|it| it.first == self.first);
+        Self { last: own.map(|it| it.last).fold(self.last, Ord::max), ..self }
+    }
+
     /// What its users' keys start with, such as `tenant/1000/`.
     pub fn key_prefix(self) -> String {
         format!("tenant/{}/", self.first)

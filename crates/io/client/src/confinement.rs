@@ -84,9 +84,14 @@ impl<C: Cluster> Agent<'_, C> {
     }
 
     /// Moves a commit's references into the tenant's namespace. A name
-    /// or a reference is taken if an unconfined caller has used it in the tenant's span. One that was used outside is free
-    /// only while the `list` is current, since the span may grow.
-    async fn commit(&self, sent: &Transaction, list: &Namespaces) -> Result<Response, Failure> {
+    /// or a reference is taken if an unconfined caller has used it in the tenant's span, or in the widest that the `mediator`
+    /// finds. One that was used outside is free only while the `list` is current, since the span may grow.
+    async fn commit(
+        &self,
+        sent: &Transaction,
+        list: &Namespaces,
+        mediator: &Mediator,
+    ) -> Result<Response, Failure> {
         let (mut transaction, mut rivals) = (sent.clone(), Vec::new());
         for (place, op) in transaction.ops.iter_mut().enumerate() {
             if let Some([own, common]) = self.tenant.own_and_common(&op.key) {
@@ -94,7 +99,18 @@ impl<C: Cluster> Agent<'_, C> {
                 rivals.push(Rival { place, key: common });
             }
         }
-        let clashes = |key: Key, head: Head| async move { self.sees(&key, &head).await };
+        let clashes = |key: Key, head: Head| async move {
+            if self.sees(&key, &head).await? {
+                return Ok(true);
+            }
+            // Most strangers' rows could never be the tenant's, and need no read of the tokens.
+            let unbounded = Agent { tenant: self.tenant.unbounded(), ..*self };
+            if !unbounded.sees(&key, &head).await? {
+                return Ok(false);
+            }
+            let widest = Agent { tenant: mediator.widest(self.tenant, list).await?, ..*self };
+            widest.sees(&key, &head).await
+        };
         unique::commit(
             (self.cluster, self.via),
             transaction,

@@ -19,7 +19,7 @@ const BYTES_PER_NAME: u64 = 96;
 
 /// The names that a pool of clients has lately seen.
 ///
-/// Nothing invalidates an entry. A name and a currency never change, and a name that was not found is not kept. A restore
+/// No entry goes stale for one token. A name and a currency never change, and a name that was not found is not kept. A restore
 /// or a recovery could take a name back, but it makes another cluster, which a pool refuses to talk to.
 #[derive(Debug)]
 pub struct NameCache(Cache<Key, Named, BySize>);
@@ -41,6 +41,11 @@ impl NameCache {
     pub fn new(max_bytes: usize) -> Self {
         let names = max_bytes / BYTES_PER_NAME as usize;
         Self(Cache::with_weighter(names, max_bytes as u64, BySize))
+    }
+
+    /// Forgets all. A gateway must when the tokens change: a tenant that is narrowed may give a name that it has lost.
+    pub fn clear(&self) {
+        self.0.clear();
     }
 }
 

@@ -29,10 +29,10 @@ mod token_table;
 
 use std::{future::pending, sync::Arc, time::Duration};
 
-use tally_client::{Client, Error, Tenant};
+use tally_client::{Client, Cluster as _, Error, NameCache, Tenant};
 use tally_clock::{Clock, Drift, uptime};
 use tally_security::{Permission, Token, TokenHash};
-use tally_types::{Denial, Map, Now, Position, Timestamp, Uptime};
+use tally_types::{Denial, Failure, Map, Now, Position, Timestamp, Uptime};
 use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
@@ -127,6 +127,16 @@ impl Authorizer {
         shared.cache.borrow().holders.values().filter_map(|it| it.holder.rights.tenant()).collect()
     }
 
+    /// The tenants whose tokens have not expired, by a read of the table that begins after this call.
+    pub async fn read_tenants(self) -> Result<Vec<Tenant>, Failure> {
+        let Some(shared) = &self.0 else { return Ok(Vec::new()) };
+        shared.catch_up().await.or(Err(Failure::Unavailable))?;
+        let cache = shared.cache.borrow();
+        let now = cache.time.ok_or(Failure::Unavailable)?.latest(shared.now());
+        let good = cache.holders.values().filter(|it| it.ends.is_none_or(|end| now < end));
+        Ok(good.filter_map(|it| it.holder.rights.tenant()).collect())
+    }
+
     /// How long it is until the first token expires, by the cache. Those that have, or that were rotated, do not count.
     pub fn first_expiry(&self) -> Option<Duration> {
         let shared = self.0.as_ref()?;
@@ -136,11 +146,17 @@ impl Authorizer {
         ends.filter(|end| now < *end).min().map(|end| end - now)
     }
 
-    /// Keeps the cache current, for ever.
-    pub async fn follow(self, gateway: Client) {
+    /// Keeps the cache current, for ever. The node's `pools` forget their names whenever the tokens have changed.
+    pub async fn follow(self, gateway: Client, pools: [Client; 2]) {
         let Some(shared) = &self.0 else { return };
+        let mut last = 0;
+        let mut note_revision = |revision| {
+            if std::mem::replace(&mut last, revision) != revision {
+                pools.iter().filter_map(|it| it.cluster().names()).for_each(NameCache::clear);
+            }
+        };
         loop {
-            let pause = match self.refresh(&gateway).await {
+            let pause = match self.refresh(&gateway, &mut note_revision).await {
                 Ok(()) => REFRESH_INTERVAL,
                 Err(error) => {
                     tracing::warn!(%error, "cannot read the tokens");
@@ -153,7 +169,11 @@ impl Authorizer {
     }
 
     /// Reads the token table and the directory's clock now.
-    async fn refresh(&self, gateway: &Client) -> Result<(), Error> {
+    async fn refresh(
+        &self,
+        gateway: &Client,
+        note_revision: impl FnOnce(u64),
+    ) -> Result<(), Error> {
         let Some(shared) = &self.0 else { return Ok(()) };
         let as_of = uptime();
         let time = async {
@@ -162,6 +182,7 @@ impl Authorizer {
             Ok(DirectoryTime::new(answer, (as_of, uptime()), drift))
         };
         let (table, time) = tokio::try_join!(TokenTable::read(gateway), time)?;
+        note_revision(table.revision());
         shared.install(&table, time, as_of);
         Ok(())
     }

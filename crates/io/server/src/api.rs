@@ -92,8 +92,9 @@ impl Api {
         let gateway = gateway.with_timeout(timeout);
         let (peers, for_log) = (health.peers.clone(), for_feeds.with_timeout(timeout));
         tokio::spawn(async move { peers.late_entries.write(&for_log).await });
-        let tokens = authorizer.clone();
-        gateway.mediate_by(Mediator::new(move || tokens.tenants()));
+        let (cached, fresh) = (authorizer.clone(), authorizer.clone());
+        let mediator = Mediator::new(move || cached.tenants());
+        gateway.mediate_by(mediator.reading_holders(move || fresh.clone().read_tenants()));
         tokio::spawn(take_census(gateway.clone().with_pass(GatePass::Read)));
         if authorizer.is_secure() {
             tokio::spawn(record_tenants(gateway.clone()));

@@ -146,7 +146,8 @@ impl Server {
         let unlimited = start((usize::MAX, usize::MAX));
         let gateway = start((config.weight_under_way(), config.stage_bytes()));
         let authorizer = Authorizer::new(&config, self.clock.clone());
-        tokio::spawn(authorizer.clone().follow(unlimited.clone()));
+        let pools = [gateway.clone(), unlimited.clone()];
+        tokio::spawn(authorizer.clone().follow(unlimited.clone(), pools));
         let stall_timeout = IDLE_TIMEOUT_FACTOR * config.client_timeout;
         let budget = AnswerBudget::new(budgets.unsent.clone(), stall_timeout);
         tokio::spawn(budget.clone().enforce());

@@ -256,6 +256,46 @@ fn a_token_with_a_shorter_span_cannot_give_what_its_tenants_wider_span_has() {
     it.post(&short, "accounts", json!({"name": "house"})).ok();
 }
 
+/// Bug 1321. The node has remembered the name for the wider token.
+#[test]
+fn a_span_whose_tokens_are_revoked_binds_its_tenant_no_longer() {
+    let it = Platform::start();
+    let short = it.token("app", "1000-1499");
+    it.post(&it.admin, "accounts", json!({"id": 1700, "name": "fees", "allow_negative": true}))
+        .ok();
+    it.post(&it.admin, "transfers", payment("far", 1700, 1, "far")).ok();
+    let payee = |token: &str, id: &str| {
+        let legs = json!([{"account": 1000, "amount": -1}, {"name": "fees", "amount": 1}]);
+        it.post(token, "transfers", json!({"id": id, "legs": legs})).ok();
+        it.get(&it.admin, &format!("accounts/1000/transfers/{id}")).ok()["legs"][1]["account"]
+            .clone()
+    };
+    assert_eq!(payee(&it.apps[0], "before"), "1700");
+    it.lab.0.run("token revoke app-1000-1999").unwrap();
+    it.post(&short, "transfers", payment("near", 1000, 1001, "far")).ok();
+    it.post(&short, "accounts", json!({"id": 1002, "name": "fees"})).ok();
+    assert_eq!(payee(&short, "after"), "1002");
+    assert_eq!(payee(&it.token("app", "1000-1799"), "widened"), "1002");
+}
+
+/// Bug 1322. No node has been shown the wider token.
+#[test]
+fn a_wider_span_binds_its_tenant_as_soon_as_its_token_is_made() {
+    let it = Platform::start();
+    for first in [3000, 4000, 5000] {
+        let short = it.token("app", &format!("{first}-{}", first + 499));
+        for id in [first, first + 1, first + 600] {
+            it.post(&it.admin, "accounts", json!({"id": id, "allow_negative": true})).ok();
+        }
+        let reference = format!("invoice-{first}");
+        it.post(&short, "transfers", payment("warm", first, first + 1, "warm")).ok();
+        it.post(&it.admin, "transfers", payment("one", first + 600, 1, &reference)).ok();
+        it.token("app", &format!("{first}-{}", first + 999));
+        let again = it.post(&short, "transfers", payment("two", first, first + 1, &reference));
+        assert_eq!(again.expect(422)["reason"], "reference_taken");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_tenant_is_confined_on_a_session_and_on_a_stream() {
     let it = Platform::start();

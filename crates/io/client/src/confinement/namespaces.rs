@@ -4,7 +4,7 @@
 //! tenants that a gateway's copy of the list has, and also that the list is unchanged. So the copy needs no other upkeep.
 //!
 //! A tenant's tokens may have different spans while it is widened. Each is bound by the names and references of the widest
-//! on the list, and has its own span put there before it is told of an unconfined caller's.
+//! that has a token, and has its own span put on the list before it is told of an unconfined caller's.
 //!
 //! Unless the [`Census`] shows that the list has the whole of each span that could matter, the commit first scans for its text.
 
@@ -16,7 +16,7 @@ use std::{
     },
 };
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
 use parking_lot::Mutex;
 use tally_ledger::{Access, Census, Clash, CommitIds, Given, Namespaces, Tenant, keys};
 use tally_types::{
@@ -37,6 +37,8 @@ const MAX_TRIES: usize = 32;
 /// How many scans for a text a gateway has under way. A node would refuse those of a whole batch.
 const MAX_SEARCHES: usize = 256;
 
+type ReadHolders = dyn Fn() -> BoxFuture<'static, Result<Vec<Tenant>, Failure>> + Send + Sync;
+
 /// What a gateway keeps to make requests for all its callers, confined or not.
 pub struct Mediator {
     copy: Mutex<Arc<Namespaces>>,
@@ -46,6 +48,7 @@ pub struct Mediator {
     adding: futures::lock::Mutex<()>,
     /// The tenants that have tokens. They may have given names before there was a list.
     holders: Box<dyn Fn() -> Vec<Tenant> + Send + Sync>,
+    read_holders: Option<Box<ReadHolders>>,
     /// False once the books are known to have no tenant, for good.
     is_needed: AtomicBool,
 }
@@ -62,7 +65,28 @@ impl Mediator {
         let (holders, is_needed) = (Box::new(holders), true.into());
         let (copy, census, adding) = Default::default();
         let searches = Semaphore::new(MAX_SEARCHES);
-        Self { copy, census, searches, adding, holders, is_needed }
+        Self { copy, census, searches, adding, holders, read_holders: None, is_needed }
+    }
+
+    /// Gives it a way to `read` which tenants have tokens that are good, after every order that has been answered.
+    /// Without one, it must take every span on the list to have a token.
+    pub fn reading_holders<F>(self, read: impl Fn() -> F + Send + Sync + 'static) -> Self
+    where
+        F: Future<Output = Result<Vec<Tenant>, Failure>> + Send + 'static,
+    {
+        Self { read_holders: Some(Box::new(move || Box::pin(read()))), ..self }
+    }
+
+    /// The span whose names and references bind a token of this `tenant`.
+    pub(super) async fn widest(
+        &self,
+        tenant: Tenant,
+        list: &Namespaces,
+    ) -> Result<Tenant, Failure> {
+        match &self.read_holders {
+            Some(read) => Ok(tenant.widest_of(&read().await?)),
+            None => Ok(list.widest(tenant)),
+        }
     }
 
     /// Answers the `request` of a tenant, or else of an unconfined caller, by way of a `cluster` that checks nothing.
@@ -121,9 +145,7 @@ impl Mediator {
                 let (list, call) = (self.copy.lock().clone(), &OneCall::new(cluster));
                 let sent = &*sent;
                 let commit = |list: Arc<Namespaces>| async move {
-                    Agent { tenant: list.widest(tenant), cluster: call, via }
-                        .commit(sent, &list)
-                        .await
+                    Agent { tenant, cluster: call, via }.commit(sent, &list, self).await
                 };
                 self.commit_by(list, sent, (call, via), commit).await.map_err(|it| call.failure(it))
             }
