@@ -599,3 +599,5 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [1302](bug-1302-later-hold-takes-an-earlier-round.md): an import let a later hold overtake one that waited for its payee
 - [1300](bug-1300-ids-change-with-a-span.md): after a tenant's span grew, repeated events had new ids
 - [1323](bug-1323-catalog-names.md): columns of catalog queries lost PostgreSQL's names
+- [1321](bug-1321-revoked-span-binds-for-good.md): a token that was made too wide, and revoked, bound its tenant for good
+- [1322](bug-1322-widening-is-heard-late.md): just after a widening, a reference paid twice
