@@ -14,7 +14,7 @@ An empty place was taken for a new one, also by a command that had saved backups
 
 | When the share goes | What notices |
 |---|---|
-| Under a follower | It waits until the place has the first backup that it saved, or a later one |
+| Under a follower | It waits until the place has the first backup that it saved, or a later one. Since [bug 1320](bug-1320-follower-takes-the-covered-copy.md) it must be the last |
 | Before a command starts | From format 14 the directory's range has a row for the hash of each URL at which a backup was saved. An empty place that has a row is refused, unless `--allow-empty-place` is given. So is any empty place while the directory does not answer |
 | Between a full backup's first look and its claim | The claim must lie beside the newest backup that was seen |
 | Just before the manifest is written | The claim must be there before and after, as for a part |

@@ -51,8 +51,8 @@ pub enum Kind {
     Incremental,
     /// Incremental, or full if there is nothing to rest on.
     Following {
-        /// The place must have this backup of the same command, or a later one.
-        first_saved: Option<Timestamp>,
+        /// The place must have this backup of the same command, or a later one. An older copy of it has neither.
+        last_saved: Option<Timestamp>,
     },
     /// The same, for the layers of a final backup.
     Final,

@@ -95,8 +95,8 @@ pub enum Error {
     )]
     PlaceUnknown,
     #[error(
-        "the place had backup {0}, and now lacks it. Check that it is mounted. If you have emptied it, \
-         take a full backup with --allow-empty-place"
+        "the place had backup {0}, and now lacks it. Check that it is mounted. If that backup is gone for \
+         good, take a full backup, with --allow-empty-place if the place is empty"
     )]
     PlaceIsAway(Timestamp),
     #[error("backup {0} is ahead of this cluster's clocks")]

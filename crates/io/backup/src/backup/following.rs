@@ -22,11 +22,11 @@ pub async fn follow(
     mut saved: impl FnMut(Summary),
 ) -> Result<()> {
     repository.reach().await?;
-    let mut first_saved = None;
+    let mut last_saved = None;
     loop {
         let (reviewed, mut has_saved) = (Instant::now(), false);
         let layers = async {
-            let kind = Kind::Following { first_saved };
+            let kind = Kind::Following { last_saved };
             let mut series = Series::begin(client, repository, kind, progress).await?;
             while !has_saved || reviewed.elapsed() < REVIEW_INTERVAL {
                 let began = Instant::now();
@@ -36,7 +36,7 @@ pub async fn follow(
                     return Ok(true);
                 }
                 has_saved = true;
-                first_saved.get_or_insert(summary.backup);
+                last_saved = Some(summary.backup);
                 sleep(every.saturating_sub(began.elapsed())).await;
             }
             Result::Ok(false)
@@ -47,7 +47,7 @@ pub async fn follow(
             // The next series finds the seal.
             Err(Error::Cluster(ClusterError::Fenced(_))) => sleep(Duration::from_secs(1)).await,
             // What the last layer rested on may have been deleted, in favour of a newer full backup.
-            Err(error) if has_saved || (first_saved.is_some() && may_pass(&error)) => {
+            Err(error) if has_saved || (last_saved.is_some() && may_pass(&error)) => {
                 progress
                     .note(&format!("warning: a layer failed, and will be taken again: {error}"));
                 sleep(Duration::from_secs(1)).await;

@@ -4,11 +4,12 @@ use super::{Kind, Series};
 use crate::{Error, Result, catalog::Catalog, task::PlaceHash};
 
 impl Series<'_> {
-    /// Fails if this command, or an earlier one, has saved backups at this URL, and the `catalog` has none of them.
+    /// Fails if the `catalog` ends before the last backup that this command saved, or is empty though an earlier command has
+    /// saved backups at this URL.
     pub(super) async fn refuse_emptied(&self, catalog: &Catalog) -> Result<()> {
         let newest = catalog.newest();
-        if let Kind::Following { first_saved: Some(first) } = self.kind {
-            return if newest < Some(first) { Err(Error::PlaceIsAway(first)) } else { Ok(()) };
+        if let Kind::Following { last_saved: Some(last) } = self.kind {
+            return if newest < Some(last) { Err(Error::PlaceIsAway(last)) } else { Ok(()) };
         }
         // A recovered cluster has no notes.
         if newest.is_some() || self.repository.may_be_empty || self.cut.is_some() {

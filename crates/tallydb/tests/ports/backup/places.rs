@@ -9,7 +9,7 @@ use std::{
 };
 
 use serde_json::json;
-use tally_backup::{Progress, Repository};
+use tally_backup::{Progress, Repository, Summary};
 use tally_lab::Options;
 use tokio::sync::Notify;
 
@@ -96,6 +96,73 @@ fn a_follower_waits_for_its_share_and_begins_no_other_place() {
         }
     });
     assert_eq!(restored_balance(&place), "7");
+}
+
+/// Has a follower save two layers, and its place then lose the second. Returns the balance that the place restores once the follower
+/// has saved a third, which it must not do until it has complained and `mend` has been given the lost folder and its old path.
+fn follow_through_a_rollback(mend: impl Fn(&Cluster, &Path, &Path)) -> serde_json::Value {
+    struct Complaints<'a>(&'a dyn Fn());
+
+    impl Progress for Complaints<'_> {
+        fn begin(&self, _: &'static str, _: u64) {}
+
+        fn advance(&self, _: u64, _: u64) {}
+
+        fn note(&self, text: &str) {
+            if text.contains("Check that it is mounted") {
+                self.0();
+            }
+        }
+    }
+
+    let (source, top) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let [place, away] = ["place", "away"].map(|it| top.path().join(it));
+    source.back_up(&[], &place);
+    let repository = Repository::open(place.to_str().unwrap()).unwrap();
+    let (Blocking { client, runtime }, has_recovered) = (source.connect(), Notify::new());
+    let (lost, mut count) = (Cell::new(None::<PathBuf>), 0);
+    let complaints = Complaints(&|| {
+        if let Some(folder) = lost.take() {
+            mend(&source, &away, &folder);
+        }
+    });
+    let saved = |summary: Summary| {
+        count += 1;
+        if count == 2 {
+            let folder = place.join(summary.backup.to_string());
+            fs::rename(&folder, &away).unwrap();
+            lost.set(Some(folder));
+            pay(&source, 7);
+        } else if count > 2 {
+            assert_eq!(lost.take(), None, "it has saved a layer on the older copy");
+            has_recovered.notify_one();
+        }
+    };
+    let every = Duration::from_millis(100);
+    runtime.block_on(async {
+        tokio::select! {
+            biased;
+            () = has_recovered.notified() => {}
+            ended = tally_backup::follow(&client, &repository, every, &complaints, saved) => {
+                panic!("{ended:?}")
+            }
+        }
+    });
+    restored_balance(&place)
+}
+
+#[test]
+fn a_follower_saves_nothing_on_an_older_copy_of_its_place() {
+    let put_back = |_: &Cluster, away: &Path, folder: &Path| fs::rename(away, folder).unwrap();
+    assert_eq!(follow_through_a_rollback(put_back), "7");
+}
+
+#[test]
+fn a_follower_whose_last_layer_is_lost_goes_on_from_a_new_full_backup() {
+    let take_full = |source: &Cluster, _: &Path, folder: &Path| {
+        source.back_up(&[], folder.parent().unwrap());
+    };
+    assert_eq!(follow_through_a_rollback(take_full), "7");
 }
 
 #[test]
