@@ -20,6 +20,7 @@ Every tester found some, so the list is not complete.
 | [1260](bugs/bug-1260-final-behind-a-successor.md) | A standby that cannot read its place goes by what it noted, and may call its books final behind a successor |
 | [1261](bugs/bug-1261-kept-claim-revives-a-token.md) | A revoked token comes back if a store kept only its last claim, and then lost that very manifest |
 | [1263](bugs/bug-1263-rehearsal-takes-the-place.md) | A rehearsal that is backed up to the real cluster's place is restored, and loaded by a standby, until that cluster's next backup |
+| [1324](bugs/bug-1320-follower-takes-the-covered-copy.md) | A newly started `backup` saves on an older copy of its place. It is open, with a case, and no fix has been tried |
 | [1301](import-gate.md#what-remains) | A node that cannot read the import's row can tell a moment within the import |
 | 802, 896, 901, 932, 934, 1130 | Some or all of each fix needs format 14 to be finalized |
 

@@ -601,3 +601,4 @@ The subjects are model-labelled, from the titles alone, and a bug stands under o
 - [1323](bug-1323-catalog-names.md): columns of catalog queries lost PostgreSQL's names
 - [1321](bug-1321-revoked-span-binds-for-good.md): a token that was made too wide, and revoked, bound its tenant for good
 - [1322](bug-1322-widening-is-heard-late.md): just after a widening, a reference paid twice
+- [1320](bug-1320-follower-takes-the-covered-copy.md): a follower saved layers on an older copy of its place

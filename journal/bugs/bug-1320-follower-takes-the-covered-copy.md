@@ -20,6 +20,7 @@ Bug 901 chose the first so that an operator could delete a damaged newest layer.
 
 If its last layer is deleted, or its backups are moved to a copy that lacks that layer, a follower waits and warns until a backup is taken there or it is restarted.
 A command that is started afresh still does not notice an older copy. Once one has saved a backup on the copy, a waiting follower goes on from that.
+That is bug 1324, which is open. The cluster's note of a place could keep its newest backup, at the cost of a write for each layer.
 
 ## Test
 
