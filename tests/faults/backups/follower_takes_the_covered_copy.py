@@ -1,5 +1,6 @@
 """Backups are moved to a share while `backup --follow` runs: they are copied, and the share is mounted over the folder.
-Later the share is unmounted, and a payment is made. The follower must wait, and the share must get that payment once it is back.
+Later the share is unmounted, and a payment is made.
+The follower must wait, and the share must get that payment once it is back.
 
 --control deletes the local copy before the share is mounted. A rename stands for each mount.
 """
