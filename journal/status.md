@@ -119,7 +119,24 @@ bc9959f7, the present code, was not run at that rate. At 600,000 it refused noth
 
 ## The latest checks
 
-The product's code was last changed in bc9959f7. **The long suites did not all pass at their first run.** They were run beside each other and beside the gate, which was a mistake: the load average reached 700, and hundreds of threads waited for the one disk.
+These ran on debug builds, on a busy machine. None but the gate has the fixes of bugs 1320 to 1322.
+
+| Check | Verdict |
+|---|---|
+| `.ci/run`, on edd270f9 | Passed in 32 minutes, beside other builds. Two earlier runs failed in the lints |
+| The 152 fault cases of bugs 660 to 1319 | 115 passed, and 35 failed as expected. That of open bug 975 held, as it sometimes does, which fails `make faults`. That of bug 1032 lacked the next release's binary, with which it had held earlier |
+| 24 older cases of recoveries, backups and tenants | 17 passed. Seven lacked a binary of 05fafd51 |
+| `tallydb demo`; the standard mix, at 5,000 a second for 20 s | Passed; verified |
+| Clients' records, by a tester's checker | Nothing was wrong in 11,888 calls through 15 faults. It first objected to 11 look-ups, since it expected the leak of bug 1220, and that rule was tightened |
+| Upgrades, on builds from before the later fixes | Passed: node by node from 7d3d3572 with a step back, eight from 2fc6029d, four from 0.1.0, and one to a later format |
+| Simulator seeds | 3,000 with the storms' first fix, and 200 with their last. None failed |
+
+**Not run:** the other fault cases as a whole, the whole black-box suite, the runbook's test, the `make` targets `demo` and `upgrade` themselves, and the gate on a new machine.
+The manual has grown by about 1,300 words.
+
+### Those of 0.2.0
+
+Its code was last changed in bc9959f7. **The long suites did not all pass at their first run.** They were run beside each other and beside the gate, which was a mistake: the load average reached 700, and hundreds of threads waited for the one disk.
 
 | Check, on bc9959f7 | First verdict |
 |---|---|
